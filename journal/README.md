@@ -885,3 +885,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Six lives of secrets that differed](bugs/six-lives-that-differed.md)
 - [A bare destroy lost a secret's kind](bugs/a-bare-destroy-lost-the-kind.md)
 - [`max_versions` showed 0 for a secret that kept two](bugs/max-versions-showed-0.md)
+- [Vault clients with strict types could not log in](bugs/typed-vault-clients-lacked-fields.md)
+- [The agent refused spellings that Vault takes](bugs/vault-spellings-were-refused.md)
+- [The retries of two AWS SDKs applied twice](bugs/phps-retries-applied-twice.md)

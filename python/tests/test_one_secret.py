@@ -64,9 +64,11 @@ def test_a_write_beside_a_plain_secrets_first_put_keeps_it_plain(direct, agent, 
                 assert direct.get(name).value == b"second"
 
 
-def test_a_repeated_forced_delete_applies_once(manager, direct, folder):
+@pytest.mark.parametrize("name", ["amz-sdk-invocation-id", "aws-sdk-invocation-id"])
+def test_a_repeated_forced_delete_applies_once(manager, direct, folder, name):
     def mark(request, **_):
-        request.headers["amz-sdk-invocation-id"] = folder
+        del request.headers["amz-sdk-invocation-id"]
+        request.headers[name] = folder
 
     manager.meta.events.register("before-send", mark)
     for value in ["old", "new"]:

@@ -9,7 +9,7 @@ use kedge_client::{Client, Code, Error, surroundings::uptime};
 use kedge_core::limits::IDEMPOTENCY_WINDOW;
 use parking_lot::Mutex;
 
-pub(crate) use self::id::CallId;
+pub(crate) use self::id::{CallId, invocation};
 pub use self::notes::CallsFile;
 use self::notes::{CALLS, Note, Notes};
 

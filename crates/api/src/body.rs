@@ -116,14 +116,18 @@ impl<B: hyper::body::Body<Data = Bytes> + Unpin> BodyReader<B> {
 
 /// Nothing is decompressed, so a compressed body would be stored, or parsed, as the wrong bytes.
 pub fn check_coding(headers: &HeaderMap) -> Result<(), Error> {
-    for (header, plain) in [
-        (CONTENT_ENCODING, "identity"),
-        (TRANSFER_ENCODING, "chunked"),
+    for (header, harmless) in [
+        // Some HTTP libraries name the character set here.
+        (CONTENT_ENCODING, &["identity", "utf-8"][..]),
+        (TRANSFER_ENCODING, &["chunked"]),
     ] {
         let values = headers.get_all(&header).into_iter();
         let mut codings = values.flat_map(|value| value.as_bytes().split(|byte| *byte == b','));
-        let is_plain = |it: &[u8]| it.is_empty() || it.eq_ignore_ascii_case(plain.as_bytes());
+        let is_plain = |it: &[u8]| {
+            it.is_empty() || (harmless.iter()).any(|one| it.eq_ignore_ascii_case(one.as_bytes()))
+        };
         if !codings.all(|coding| is_plain(coding.trim_ascii())) {
+            let plain = harmless[0];
             return Err(invalid(format!(
                 "a body is taken as it is, so {header} can only be `{plain}`; send it uncompressed"
             )));

@@ -34,7 +34,7 @@ pub use kedge_core::limits::DEADLINE;
 pub use keys::{KeyCall, KeyRoute, describe_key, describe_use, jwks};
 pub use reads::{parse_read, render_read};
 pub use route::{MAX_DERIVE_BODY_BYTES, MAX_WRITE_BODY_BYTES, PendingWrite, Route};
-pub use target::{Rejection, decode_path, decode_query};
+pub use target::{Rejection, decode_pairs, decode_path, decode_query};
 pub use writes::{describe_write, parse_write};
 
 /// Windows tools and .NET put a byte order mark before JSON, and RFC 8259 lets a parser skip it.

@@ -23,17 +23,25 @@ pub fn decode_path(text: &str) -> Result<Cow<'_, str>, Error> {
         .map_err(|_| invalid("the URL is not UTF-8 once decoded; percent-encode UTF-8 bytes"))
 }
 
-/// The value of each `known` parameter, decoded as forms are, so a `+` is a space. Unknown and
-/// repeated parameters are refused, since a misspelt one would otherwise be ignored.
+/// The names and values of a query or a form, in which a `+` is a space.
+pub fn decode_pairs(text: &str) -> impl Iterator<Item = Result<(String, String), Error>> {
+    let decode = |part: &str| decode_path(&part.replace('+', " ")).map(|it| it.into_owned());
+    let pairs = text.split('&').filter(|pair| !pair.is_empty());
+    pairs.map(move |pair| {
+        let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
+        Ok((decode(name)?, decode(value)?))
+    })
+}
+
+/// The value of each `known` parameter. Unknown and repeated ones are refused, since a misspelt
+/// one would otherwise be ignored.
 pub fn decode_query<const N: usize>(
     query: Option<&str>,
     known: [&str; N],
 ) -> Result<[Option<String>; N], Error> {
     let mut values = [const { None }; N];
-    let pairs = query.unwrap_or_default().split('&');
-    for pair in pairs.filter(|pair| !pair.is_empty()) {
-        let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
-        let name = decode_path(name)?;
+    for pair in decode_pairs(query.unwrap_or_default()) {
+        let (name, value) = pair?;
         let Some(place) = known.iter().position(|known| *known == name) else {
             return Err(invalid(match N {
                 0 => "this request takes no query parameters; write a '?' in a name as %3F".into(),
@@ -43,7 +51,6 @@ pub fn decode_query<const N: usize>(
                 ),
             }));
         };
-        let value = decode_path(&value.replace('+', " "))?.into_owned();
         if values[place].replace(value).is_some() {
             return Err(invalid(format!("`{name}` is given twice; give it once")));
         }

@@ -3,9 +3,7 @@
 use hyper::http::request::Parts;
 
 use super::{arn::Scope, signature::Signature};
-use crate::backend::Backend;
-
-const INVOCATION: &str = "amz-sdk-invocation-id";
+use crate::{backend::Backend, repeats::invocation};
 
 pub(super) struct Call<'a> {
     pub backend: &'a Backend,
@@ -41,10 +39,10 @@ impl<'a> Call<'a> {
 
     /// The same for each retry of one call, if the SDK marks those. Otherwise it is random.
     pub fn identity(&self) -> u128 {
-        let Some(id) = self.head.headers.get(INVOCATION) else {
+        let Some(id) = invocation(self.head) else {
             return rand::random();
         };
-        let hash = blake3::keyed_hash(blake3::hash(id.as_bytes()).as_bytes(), self.body);
+        let hash = blake3::keyed_hash(blake3::hash(id).as_bytes(), self.body);
         u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
     }
 
@@ -55,6 +53,6 @@ impl<'a> Call<'a> {
             .and_then(|it| it.to_str().ok())
             .unwrap_or_default()
             .split(';');
-        self.head.headers.contains_key(INVOCATION) && !fields.any(|it| it.trim() == "attempt=1")
+        invocation(self.head).is_some() && !fields.any(|it| it.trim() == "attempt=1")
     }
 }

@@ -13,13 +13,19 @@ pub(crate) struct CallId {
     pub(super) is_named: bool,
 }
 
+/// What an AWS SDK sends with each attempt at one call. PHP's and Android's use the second name.
+pub(crate) fn invocation(head: &Parts) -> Option<&[u8]> {
+    let names = ["amz-sdk-invocation-id", "aws-sdk-invocation-id"];
+    (names.iter()).find_map(|name| Some(head.headers.get(*name)?.as_bytes()))
+}
+
 impl CallId {
     pub fn of(head: &Parts) -> Option<Self> {
         if matches!(head.method, Method::GET | Method::HEAD) {
             return None;
         }
         let header = |name| head.headers.get(name).map(|it| it.as_bytes());
-        let name = header("idempotency-key").or(header("amz-sdk-invocation-id"));
+        let name = header("idempotency-key").or(invocation(head));
         let request = (
             head.method.as_str(),
             head.uri.path(),

@@ -4,9 +4,12 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use hyper::{StatusCode, http::request::Parts};
 use kedge_api::{Response, render};
-use kedge_core::error::{Code, Error};
+use kedge_core::{
+    error::{Code, Error},
+    limits::MAX_NAME_BYTES,
+};
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 pub(super) type Answer = Result<Response, Failure>;
 
@@ -16,39 +19,71 @@ pub(super) fn data<T: Serialize>(data: &T) -> Response {
     warned(data, &[])
 }
 
-/// As Vault does, it names the fields of the request that had no effect.
+/// As Vault does, it names the fields and parameters of the request that had no effect.
 pub(super) fn warned<T: Serialize>(data: &T, ignored: &[String]) -> Response {
-    envelope(data, ignored, 0)
+    let warning = || [format!("these fields were ignored: {ignored:?}")];
+    render::json(&Envelope {
+        warnings: (!ignored.is_empty()).then(warning),
+        ..Envelope::of(data)
+    })
 }
 
 /// It advises the client to read again after so many seconds.
-pub(super) fn lasting<T: Serialize>(data: &T, seconds: u64) -> Response {
-    envelope(data, &[], seconds)
+pub(super) fn lasting<T: Serialize>(data: &T, lease_duration: u64) -> Response {
+    render::json(&Envelope {
+        lease_duration,
+        ..Envelope::of(data)
+    })
 }
 
-fn envelope<T: Serialize>(data: &T, ignored: &[String], lease_duration: u64) -> Response {
-    #[derive(Serialize)]
-    struct Envelope<'a, T> {
-        request_id: &'a str,
-        lease_id: &'a str,
-        renewable: bool,
-        lease_duration: u64,
-        data: &'a T,
-        wrap_info: (),
-        warnings: Option<[String; 1]>,
-        auth: (),
-    }
-    let warning = || [format!("these fields were ignored: {ignored:?}")];
+pub(super) fn auth(auth: Value) -> Response {
     render::json(&Envelope {
-        request_id: "",
-        lease_id: "",
-        renewable: false,
-        lease_duration,
-        data,
-        wrap_info: (),
-        warnings: (!ignored.is_empty()).then(warning),
-        auth: (),
+        auth: Some(auth),
+        ..Envelope::of(&())
     })
+}
+
+/// Under `sys/`, Vault repeats the data's fields beside the envelope's, where older clients look.
+pub(super) fn data_twice(data: &Value) -> Response {
+    #[derive(Serialize)]
+    struct Twice<'a> {
+        #[serde(flatten)]
+        data: &'a Value,
+        #[serde(flatten)]
+        envelope: Envelope<'a, Value>,
+    }
+    let envelope = Envelope::of(data);
+    render::json(&Twice { data, envelope })
+}
+
+/// Clients with strict types need each of these fields.
+#[derive(Serialize)]
+struct Envelope<'a, T> {
+    request_id: &'a str,
+    lease_id: &'a str,
+    renewable: bool,
+    lease_duration: u64,
+    data: &'a T,
+    wrap_info: (),
+    warnings: Option<[String; 1]>,
+    auth: Option<Value>,
+    mount_type: &'a str,
+}
+
+impl<'a, T> Envelope<'a, T> {
+    fn of(data: &'a T) -> Self {
+        Self {
+            request_id: "",
+            lease_id: "",
+            renewable: false,
+            lease_duration: 0,
+            data,
+            wrap_info: (),
+            warnings: None,
+            auth: None,
+            mount_type: "",
+        }
+    }
 }
 
 pub(super) fn done() -> Response {
@@ -70,11 +105,14 @@ pub(super) fn unsupported(what: &str) -> Failure {
 
 /// Ignoring either would hand out something other than what was asked for.
 pub(super) fn check_headers(head: &Parts) -> Result<(), Failure> {
-    let header = |name| head.headers.get(name).filter(|value| !value.is_empty());
-    if header("x-vault-wrap-ttl").is_some() {
+    let header = |name| {
+        let value = head.headers.get(name).map(|it| it.as_bytes());
+        String::from_utf8_lossy(value.unwrap_or_default())
+    };
+    if !is_no_time(&header("x-vault-wrap-ttl")) {
         return Err(unsupported("response wrapping; ask for it unwrapped"));
     }
-    if header("x-vault-namespace").is_some_and(|namespace| namespace != "root") {
+    if !matches!(header("x-vault-namespace").trim_matches('/'), "" | "root") {
         return Err(unsupported(
             "namespaces; unset VAULT_NAMESPACE, since the agent's app is the namespace",
         ));
@@ -82,8 +120,9 @@ pub(super) fn check_headers(head: &Parts) -> Result<(), Failure> {
     Ok(())
 }
 
-pub(super) fn asks_to_list(list: Option<&str>) -> bool {
-    matches!(list, Some("true" | "True" | "TRUE" | "t" | "T" | "1"))
+/// Such as `0`, `0h0m0s` or nothing at all.
+pub(super) fn is_no_time(text: &str) -> bool {
+    text.is_empty() || (text.starts_with('0') && text.chars().all(|it| "0.hms".contains(it)))
 }
 
 pub(super) fn invalid(why: impl Into<String>) -> Failure {
@@ -106,6 +145,14 @@ impl Failure {
 
 pub(super) fn missing() -> Failure {
     Failure(Error::new(Code::NotFound, ""))
+}
+
+/// Nothing has a folder's name, or one that is too long. Clients expect 404 there, and raise at 400.
+pub(super) fn findable(name: &str) -> Result<&str, Failure> {
+    match name.is_empty() || name.ends_with('/') || name.len() > MAX_NAME_BYTES {
+        true => Err(missing()),
+        false => Ok(name),
+    }
 }
 
 pub(super) fn mismatch() -> Failure {

@@ -1,7 +1,7 @@
 //! Vault's logins and tokens. There is the agent's token, and children of it that end. Its certificate decides the rest.
 
 use hyper::http::request::Parts;
-use kedge_api::{Response, render};
+use kedge_api::Response;
 use kedge_core::{
     error::{Code, Error},
     login::MAX_TOKEN_BYTES,
@@ -33,7 +33,7 @@ pub(crate) fn is_login(head: &Parts) -> bool {
 pub(crate) async fn log_in(token: Option<&Token>, head: &Parts, body: &mut Caller) -> Response {
     let answer = async {
         check_headers(head)?;
-        let mut fields = read_fields(body).await?;
+        let mut fields = read_fields(head, body).await?;
         let mut proofs = PROOFS.iter().filter_map(|it| fields.text(it).ok()?);
         let given = token.map_or(Some(NO_TOKEN), |token| {
             proofs.find_map(|it| token.trade(&it))
@@ -49,7 +49,7 @@ pub(crate) async fn log_in(token: Option<&Token>, head: &Parts, body: &mut Calle
 
 /// `auth/token/create`. A child ends no later than its parent.
 pub(super) async fn create(token: Option<&Token>, head: &Parts, body: &mut Caller) -> Answer {
-    let mut fields = read_fields(body).await?;
+    let mut fields = read_fields(head, body).await?;
     let (shown, mut end_s) = own(token, head)?;
     for limit in ["ttl", "lease", "explicit_max_ttl"] {
         let asked = fields.seconds(limit)?.map(|it| now_s().saturating_add(it));
@@ -70,7 +70,7 @@ pub(super) async fn create(token: Option<&Token>, head: &Parts, body: &mut Calle
 
 /// `auth/token/renew-self`, which changes no token's end.
 pub(super) async fn renew(token: Option<&Token>, head: &Parts, body: &mut Caller) -> Answer {
-    read_fields(body).await?;
+    read_fields(head, body).await?;
     match own(token, head)? {
         (shown, None) => Ok(granted(shown, None)),
         _ => Err(invalid("lease is not renewable")),
@@ -112,8 +112,8 @@ fn own<'a>(token: Option<&Token>, head: &'a Parts) -> Result<(&'a str, Option<u6
     Ok((shown, token.end_of(shown)))
 }
 
-async fn read_fields(body: &mut Caller) -> Result<Fields, Failure> {
-    Fields::parse(&read_body(body, 2 * MAX_TOKEN_BYTES).await?)
+async fn read_fields(head: &Parts, body: &mut Caller) -> Result<Fields, Failure> {
+    Fields::parse(head, &read_body(body, 2 * MAX_TOKEN_BYTES).await?)
 }
 
 /// Zero is for ever.
@@ -122,12 +122,18 @@ fn seconds_until(end_s: Option<u64>) -> u64 {
 }
 
 fn granted(token: &str, end_s: Option<u64>) -> Response {
-    render::json(&json!({"auth": {
+    answer::auth(json!({
         "client_token": token,
         "accessor": "",
         "policies": ["default"],
         "token_policies": ["default"],
         "lease_duration": seconds_until(end_s),
         "renewable": false,
-    }}))
+        "metadata": {},
+        "entity_id": "",
+        "token_type": "service",
+        "orphan": true,
+        "mfa_requirement": null,
+        "num_uses": 0,
+    }))
 }

@@ -35,14 +35,23 @@ struct Stored {
     has_labels: bool,
 }
 
-pub(super) async fn read(backend: &Backend, name: &str, version: Option<u64>) -> Answer {
+/// A misspelt `version` is among the `ignored`.
+pub(super) async fn read(
+    backend: &Backend,
+    name: &str,
+    version: Option<u64>,
+    ignored: &[String],
+) -> Answer {
     #[derive(Serialize)]
     struct Read {
         data: Option<Document>,
         metadata: Value,
     }
     let (data, metadata) = revision(backend, name, version).await?;
-    Ok(found(data.is_some(), &Read { data, metadata }))
+    Ok(found(
+        data.is_some(),
+        answer::warned(&Read { data, metadata }, ignored),
+    ))
 }
 
 /// The document's shape without its values, down to `depth`.
@@ -57,7 +66,7 @@ pub(super) async fn subkeys(
     let is_live = subkeys.is_some();
     Ok(found(
         is_live,
-        &json!({"subkeys": subkeys, "metadata": metadata}),
+        answer::data(&json!({"subkeys": subkeys, "metadata": metadata})),
     ))
 }
 
@@ -88,7 +97,7 @@ pub(super) async fn patch(backend: &Backend, name: &str, fields: Fields) -> Answ
         }
         let newest = newest.ok_or_else(missing)?;
         let Some(old) = &newest.value else {
-            return Ok(found(false, &describe(newest, &history)));
+            return Ok(found(false, answer::data(&describe(newest, &history))));
         };
         let merged = document::merge(document::from_value(old), &patch.document);
         let merged = merged.ok_or_else(|| invalid("the patch is nested too deeply"))?;
@@ -174,9 +183,9 @@ fn describe(revision: &Kept, history: &History) -> Value {
 }
 
 /// Clients tell a deleted secret from a missing one by the metadata in its 404.
-fn found(is_live: bool, data: &impl Serialize) -> Response {
+fn found(is_live: bool, answer: Response) -> Response {
     match is_live {
-        true => answer::data(data),
-        false => render::with_status(StatusCode::NOT_FOUND, answer::data(data)),
+        true => answer,
+        false => render::with_status(StatusCode::NOT_FOUND, answer),
     }
 }

@@ -1,10 +1,16 @@
-//! A request's JSON body. As in Vault, numbers and flags may also come as text.
+//! A request's body, in JSON or as a form. As in Vault, numbers and flags may also come as text.
 //!
 //! No message here quotes a value or the parser's own report, since either may hold a secret.
 
+use std::collections::BTreeMap;
+
 use base64::{Engine, prelude::BASE64_STANDARD};
-use kedge_api::without_bom;
-use serde_json::{Value, value::RawValue};
+use hyper::{header::CONTENT_TYPE, http::request::Parts};
+use kedge_api::{decode_pairs, without_bom};
+use serde_json::{
+    Value,
+    value::{RawValue, to_raw_value},
+};
 
 use super::answer::{Failure, invalid, unsupported};
 use crate::document::Document;
@@ -25,13 +31,17 @@ impl From<Fields> for Document {
 }
 
 impl Fields {
-    pub fn parse(body: &[u8]) -> Result<Self, Failure> {
-        match without_bom(body).trim_ascii() {
+    pub fn parse(head: &Parts, body: &[u8]) -> Result<Self, Failure> {
+        let kind = head.headers.get(CONTENT_TYPE).map(|it| it.as_bytes());
+        let says_form = kind.is_some_and(|it| it.starts_with(b"application/x-www-form-urlencoded"));
+        let document = match without_bom(body).trim_ascii() {
             // `vault write -f` sends `null`.
-            b"" | b"null" => Ok(Self(Document::new())),
-            json => (serde_json::from_slice(json).map(Self))
-                .map_err(|_| invalid("the body must be one JSON object, in UTF-8")),
-        }
+            b"" | b"null" => Some(Document::new()),
+            // `curl -d` calls JSON a form too.
+            form @ [first, ..] if says_form && !b"{[\"'".contains(first) => from_form(form),
+            json => serde_json::from_slice(json).ok(),
+        };
+        (document.map(Self)).ok_or_else(|| invalid("the body must be one JSON object, in UTF-8"))
     }
 
     pub fn take(&mut self, field: &str) -> Option<Box<RawValue>> {
@@ -39,8 +49,13 @@ impl Fields {
     }
 
     pub fn object(&mut self, field: &str) -> Result<Option<Document>, Failure> {
-        let object = self.take(field).map(|raw| serde_json::from_str(raw.get()));
-        let object = object.unwrap_or(Ok(None));
+        let Some(raw) = self.take(field) else {
+            return Ok(None);
+        };
+        let object = serde_json::from_str(raw.get()).or_else(|_| {
+            // PHP writes an empty map as an empty list.
+            serde_json::from_str::<[(); 0]>(raw.get()).map(|_| Some(Document::new()))
+        });
         object.map_err(|_| invalid(format!("`{field}` must be a JSON object")))
     }
 
@@ -83,19 +98,20 @@ impl Fields {
         Ok(bytes?.flatten())
     }
 
-    /// `null` is 0.
+    /// `null` and `""` are 0.
     pub fn number(&mut self, field: &str) -> Result<Option<u64>, Failure> {
         self.read(field, "a whole number", |value| match value {
-            Value::Null => Some(0),
+            _ if value.is_null() || value == "" => Some(0),
             value => number(value),
         })
     }
 
-    /// `null` is false.
+    /// `null` and `""` are false.
     pub fn flag(&mut self, field: &str) -> Result<Option<bool>, Failure> {
         self.read(field, "true or false", |value| match value {
             Value::Null => Some(false),
-            Value::String(text) => text.to_lowercase().parse().ok(),
+            Value::String(text) => parse_flag(text),
+            Value::Number(number) => parse_flag(&number.to_string()),
             value => value.as_bool(),
         })
     }
@@ -160,6 +176,31 @@ impl Fields {
         };
         self.take(field).map(read).transpose()
     }
+}
+
+/// As Go reads one.
+pub(super) fn parse_flag(text: &str) -> Option<bool> {
+    match &text.to_lowercase()[..] {
+        "true" | "t" | "1" => Some(true),
+        "false" | "f" | "0" | "" => Some(false),
+        _ => None,
+    }
+}
+
+/// As in Vault, a repeated field's values are joined by commas. Unlike there, a bare word is no field:
+/// it is more likely a secret, and names are shown more freely than values.
+fn from_form(form: &[u8]) -> Option<Document> {
+    let form = str::from_utf8(form).ok()?;
+    if !form.split('&').all(|it| it.is_empty() || it.contains('=')) {
+        return None;
+    }
+    let mut fields = BTreeMap::<_, Vec<_>>::new();
+    for pair in decode_pairs(form) {
+        let (name, value) = pair.ok()?;
+        fields.entry(name).or_default().push(value);
+    }
+    let joined = |(name, values): (_, Vec<_>)| Some((name, to_raw_value(&values.join(",")).ok()?));
+    fields.into_iter().map(joined).collect()
 }
 
 /// What Vault's clients send for a field that their caller left out.

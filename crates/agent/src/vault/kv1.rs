@@ -1,13 +1,12 @@
 //! Vault's KV version 1. Its secrets are the same as version 2's, and it shows only their newest values.
 
-use hyper::http::request::Parts;
-use kedge_api::decode_query;
 use kedge_client::{Action, Code, Condition, Which, Write};
 
 use super::{
-    answer::{self, Answer, asks_to_list, invalid, missing, unsupported},
+    answer::{self, Answer, findable, invalid, unsupported},
     fields::Fields,
     metadata, plain,
+    query::Query,
 };
 use crate::{backend::Backend, document};
 
@@ -16,18 +15,14 @@ const USUAL_REFRESH_S: u64 = 768 * 60 * 60;
 
 pub(super) async fn answer(
     backend: &Backend,
-    head: &Parts,
+    query: &Query,
     method: &str,
     name: &str,
     fields: Fields,
 ) -> Answer {
-    let [list] = decode_query(head.uri.query(), ["list"])?;
     match method {
-        "LIST" | "GET" if method == "LIST" || asks_to_list(list.as_deref()) => {
-            return metadata::list(backend, name, false).await;
-        }
-        "GET" if name.is_empty() || name.ends_with('/') => return Err(missing()),
-        "GET" => return read(backend, name).await,
+        _ if query.lists => return metadata::list(backend, name, false).await,
+        "GET" => return read(backend, findable(name)?).await,
         "POST" if fields.rest().is_empty() => return Err(invalid("missing data fields")),
         "POST" => {
             let document = fields.into();

@@ -12,7 +12,7 @@ use kedge_core::{
 use serde_json::{Value, json};
 
 use super::{
-    answer::{self, Answer, Failure, invalid, missing, time, unsupported},
+    answer::{self, Answer, Failure, invalid, is_no_time, missing, time, unsupported},
     fields::Fields,
 };
 use crate::backend::Backend;
@@ -187,18 +187,13 @@ pub(super) fn of_revision(revision: &Kept) -> Value {
 
 /// `Some(None)` is `null`, which removes them all.
 fn given_labels(fields: &mut Fields) -> Result<Option<Option<Document>>, Failure> {
-    let given = fields.take("custom_metadata");
-    let given = given.map(|it| serde_json::from_str(it.get()));
-    (given.transpose()).map_err(|_| invalid("`custom_metadata` must be an object"))
+    let is_given = fields.has("custom_metadata");
+    Ok(is_given.then_some(fields.object("custom_metadata")?))
 }
 
 /// A misspelt setting is refused, since its author would otherwise count on it.
 fn settings(mut fields: Fields) -> Result<SettingsChange, Failure> {
-    let is_zero = |text: &str| {
-        let text = text.trim_matches('"');
-        matches!(text, "" | "null")
-            || (text.starts_with('0') && text.chars().all(|it| "0.hms".contains(it)))
-    };
+    let is_zero = |json: &str| json == "null" || is_no_time(json.trim_matches('"'));
     if (fields.take("delete_version_after")).is_some_and(|after| !is_zero(after.get())) {
         return Err(unsupported(
             "delete_version_after; give the secret a lifetime with `kedge put --ttl`",

@@ -8,17 +8,19 @@ mod kv1;
 mod metadata;
 pub mod mounts;
 mod plain;
+mod query;
 mod system;
 mod transit;
 
 pub(crate) use answer::Failure;
-use answer::{Answer, asks_to_list, check_headers, invalid, unsupported};
+use answer::{Answer, check_headers, findable, invalid, unsupported};
 pub(crate) use auth::{is_login, log_in};
 use fields::Fields;
 use hyper::http::request::Parts;
-use kedge_api::{Response, check_coding, decode_path, decode_query};
+use kedge_api::{Response, check_coding, decode_path};
 use kedge_core::{limits, revise::Revise};
 use mounts::{Engine, Mounts};
+use query::Query;
 pub(crate) use system::is_public;
 
 use crate::{backend::Backend, listener::Caller, native::read_body, token::Token};
@@ -86,21 +88,23 @@ async fn route(
         _ => MAX_BODY_BYTES,
     };
     check_coding(&head.headers)?;
-    let fields = Fields::parse(&read_body(body, limit).await?)?;
+    let fields = Fields::parse(head, &read_body(body, limit).await?)?;
     let Some((mount, rest)) = found else {
         return system::of_mounts(mounts, method, path, fields);
     };
-    let folder = &mount.folder;
+    let (folder, query) = (&mount.folder, Query::parse(head)?);
     match mount.engine {
-        Engine::Transit => transit::answer(backend, head, method, (folder, rest), fields).await,
-        Engine::Kv1 => kv1::answer(backend, head, method, &format!("{folder}{rest}"), fields).await,
-        Engine::Kv2 => kv2(backend, head, method, (folder, rest), fields).await,
+        Engine::Transit => transit::answer(backend, &query, method, (folder, rest), fields).await,
+        Engine::Kv1 => {
+            kv1::answer(backend, &query, method, &format!("{folder}{rest}"), fields).await
+        }
+        Engine::Kv2 => kv2(backend, query, method, (folder, rest), fields).await,
     }
 }
 
 async fn kv2(
     backend: &Backend,
-    head: &Parts,
+    query: Query,
     method: &str,
     (folder, path): (&str, &str),
     fields: Fields,
@@ -108,37 +112,27 @@ async fn kv2(
     let (section, name) = path.split_once('/').unwrap_or((path, ""));
     let name = &match section {
         "config" => name.into(),
+        // As in Vault, this one read passes over a last slash.
+        "metadata" if query.is_read => format!("{folder}{}", name.trim_end_matches('/')),
         _ => format!("{folder}{name}"),
     };
     match method {
         "POST" if section == "config" && !folder.is_empty() => Err(unsupported(
             "a config for one folder; set it in each secret's metadata, or for the whole app at a mount that has no folder",
         )),
-        "GET" | "LIST" => read(backend, head, section, name).await,
-        // Vault would delete the newest version, whichever the query names.
-        _ if head.uri.query().is_some_and(|query| !query.is_empty()) => Err(invalid(
-            "a write takes no query; name versions in the body, and `cas` in its `options`",
-        )),
+        _ if query.is_read => read(backend, query, section, name).await,
         _ => write(backend, method, section, name, fields).await,
     }
 }
 
-async fn read(backend: &Backend, head: &Parts, section: &str, name: &str) -> Answer {
-    let [list, version, depth] = decode_query(head.uri.query(), ["list", "version", "depth"])?;
-    let number = |text: Option<String>| match text.as_deref() {
-        None | Some("") => Ok(None),
-        Some(text) => (text.parse::<i64>())
-            .map(|number| u64::try_from(number).ok().filter(|it| *it > 0))
-            .map_err(|_| invalid("`version` and `depth` are whole numbers")),
-    };
-    let (version, depth) = (number(version)?, number(depth)?);
-    let lists = head.method == "LIST" || asks_to_list(list.as_deref());
-    match (section, lists) {
+async fn read(backend: &Backend, mut query: Query, section: &str, name: &str) -> Answer {
+    let (version, depth) = (query.number("version")?, query.number("depth")?);
+    match (section, query.lists) {
         ("metadata", true) => metadata::list(backend, name, true).await,
-        ("metadata", false) => metadata::read(backend, name).await,
+        ("metadata", false) => metadata::read(backend, findable(name)?).await,
         ("config", false) if name.is_empty() => metadata::read_config(backend).await,
-        ("data", false) => data::read(backend, name, version).await,
-        ("subkeys", false) => data::subkeys(backend, name, version, depth).await,
+        ("data", false) => data::read(backend, findable(name)?, version, &query.rest()).await,
+        ("subkeys", false) => data::subkeys(backend, findable(name)?, version, depth).await,
         _ => Err(unknown()),
     }
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use hyper::{StatusCode, http::request::Parts};
-use kedge_api::render;
+use kedge_api::{Response, render};
 use serde_json::{Map, Value, json};
 use tokio::time::timeout;
 
@@ -31,29 +31,64 @@ pub(crate) fn is_public(head: &Parts) -> bool {
 pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: &str) -> Answer {
     Ok(match (method, path.trim_end_matches('/')) {
         ("GET", "sys/init") => render::json(&json!({"initialized": true})),
-        ("GET", "sys/leader") => render::json(&json!({"ha_enabled": false})),
+        ("GET", "sys/leader") => render::json(&json!({
+            "ha_enabled": false,
+            "is_self": false,
+            "active_time": "0001-01-01T00:00:00Z",
+            "leader_address": "",
+            "leader_cluster_address": "",
+            "performance_standby": false,
+            "performance_standby_last_remote_wal": 0,
+        })),
         ("GET", "sys/health" | "sys/seal-status") => {
             // An agent that the cluster does not serve is of as much use as a sealed Vault.
             let asked = backend.client.ready();
             let is_sealed = !matches!(timeout(HEALTH_PATIENCE, asked).await, Ok(Ok(_)));
-            let response = render::json(&json!({
-                "initialized": true,
-                "sealed": is_sealed,
-                "standby": false,
-                "performance_standby": false,
-                "server_time_utc": UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
-                "version": VERSION,
-                "t": 1,
-                "n": 1,
-                "progress": 0,
-            }));
             match path.starts_with("sys/health") {
-                true => render::with_status(health_status(head, is_sealed)?, response),
-                false => response,
+                true => render::with_status(health_status(head, is_sealed)?, health(is_sealed)),
+                false => seal_status(is_sealed),
             }
         }
         _ => return Err(unsupported("this request")),
     })
+}
+
+fn health(is_sealed: bool) -> Response {
+    render::json(&json!({
+        "initialized": true,
+        "sealed": is_sealed,
+        "standby": false,
+        "performance_standby": false,
+        "replication_performance_mode": "disabled",
+        "replication_dr_mode": "disabled",
+        "replication_primary_canary_age_ms": 0,
+        "server_time_utc": UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+        "version": VERSION,
+        "enterprise": false,
+        "cluster_name": "kedge",
+        "cluster_id": "",
+        "echo_duration_ms": 0,
+        "clock_skew_ms": 0,
+    }))
+}
+
+fn seal_status(is_sealed: bool) -> Response {
+    render::json(&json!({
+        "type": "shamir",
+        "initialized": true,
+        "sealed": is_sealed,
+        "t": 1,
+        "n": 1,
+        "progress": 0,
+        "nonce": "",
+        "version": VERSION,
+        "build_date": "",
+        "migration": false,
+        "cluster_name": "kedge",
+        "cluster_id": "",
+        "recovery_seal": false,
+        "storage_type": "kedge",
+    }))
 }
 
 /// For any path that is in no mount.
@@ -65,19 +100,23 @@ pub(super) fn of_mounts(mounts: &Mounts, method: &str, path: &str, fields: Field
         under("sys/mounts/"),
     ) {
         ("GET", Some((mount, _)), _) | ("GET", _, Some((mount, ""))) => {
-            Ok(answer::data(&describe(mount)))
+            Ok(answer::data_twice(&describe(mount)))
         }
         ("GET", ..) if path.trim_end_matches('/') == "sys/mounts" => {
             let all = mounts
                 .all()
                 .iter()
                 .map(|it| (it.path.clone(), describe(it)));
-            Ok(answer::data(&Map::from_iter(all)))
+            Ok(answer::data_twice(&Map::from_iter(all).into()))
         }
         // A program may make sure of its mount when it starts.
         ("POST", _, Some((mount, ""))) if wanted_engine(fields)? == Some(mount.engine) => {
             Ok(answer::done())
         }
+        // The nodes don't tell a client its rights, and a guess could be wrong.
+        _ if path.starts_with("sys/capabilities") => Err(unsupported(
+            "asking for rights; make the request, or let an admin ask with `kedge app can`",
+        )),
         _ => {
             let paths = Vec::from_iter(mounts.all().iter().map(|it| &it.path[..])).join(" and ");
             Err(unsupported(&format!(
@@ -101,9 +140,24 @@ fn describe(mount: &Mount) -> Value {
     let (name, options) = match mount.engine {
         Engine::Kv1 => ("kv", json!({"version": "1"})),
         Engine::Kv2 => ("kv", json!({"version": "2"})),
-        Engine::Transit => ("transit", Value::Null),
+        Engine::Transit => ("transit", json!({})),
     };
-    json!({"path": mount.path, "type": name, "options": options})
+    json!({
+        "path": mount.path,
+        "type": name,
+        "options": options,
+        "description": "",
+        "accessor": "",
+        "uuid": "",
+        "config": {"default_lease_ttl": 0, "max_lease_ttl": 0, "force_no_cache": false},
+        "local": false,
+        "seal_wrap": false,
+        "external_entropy_access": false,
+        "plugin_version": "",
+        "running_plugin_version": "",
+        "running_sha256": "",
+        "deprecation_status": "supported",
+    })
 }
 
 /// A probe may choose the status of each state. The other states that Vault has never occur.

@@ -180,12 +180,45 @@ pub(super) async fn read(keys: Keys<'_>, name: &str) -> Answer {
     show(&name[keys.folder.len()..], keys.client.key(name).await?)
 }
 
-fn show(name: &str, info: KeyInfo) -> Answer {
+#[derive(Clone, Copy)]
+pub(super) enum Versions {
+    All,
+    Latest,
+    Number(u32),
+}
+
+/// Only public keys are ever exported, and `read` shows those too.
+pub(super) async fn export(keys: Keys<'_>, name: &str, wanted: Versions) -> Answer {
+    let KeyInfo { state, versions } = visible(keys.client.key(name).await?)?;
+    let latest = versions.last().map(|it| it.number);
+    let chosen = versions.iter().filter(|it| match wanted {
+        _ if it.is_retired => false,
+        Versions::All => true,
+        Versions::Latest => Some(it.number) == latest,
+        Versions::Number(number) => it.number == number,
+    });
+    let exported = chosen.map(|it| Some((it.number, public_text(state, it)?)));
+    match exported.collect::<Option<BTreeMap<_, _>>>() {
+        None => Err(invalid("this type of key has no public key")),
+        Some(none) if none.is_empty() => Err(invalid("version does not exist or cannot be found")),
+        Some(exported) => Ok(answer::data(&json!({
+            "name": &name[keys.folder.len()..],
+            "type": type_of(state.kind),
+            "keys": exported,
+        }))),
+    }
+}
+
+fn visible(info: KeyInfo) -> Result<KeyInfo, Failure> {
     if info.state.doomed_from_s.is_some() {
         return Err(missing());
     }
     info.check_finished()?;
-    let KeyInfo { state, versions } = info;
+    Ok(info)
+}
+
+fn show(name: &str, info: KeyInfo) -> Answer {
+    let KeyInfo { state, versions } = visible(info)?;
     let live = versions.iter().filter(|it| !it.is_retired);
     let keys = BTreeMap::from_iter(live.map(|it| (it.number, describe(state, it))));
     let encrypts = state.kind.encrypts();
@@ -229,19 +262,26 @@ fn type_of(kind: Kind) -> &'static str {
     }
 }
 
-fn describe(state @ KeyState { kind, .. }: KeyState, version: &KeyVersion) -> Value {
-    let Some(public) = &version.public_key else {
+fn describe(state: KeyState, version: &KeyVersion) -> Value {
+    let Some(text) = public_text(state, version) else {
         return version.created_s.into();
     };
-    let (name, text) = match kind {
-        Kind::Ed25519 => ("ed25519", BASE64_STANDARD.encode(public)),
-        Kind::P256 => ("P-256", public_key_pem(kind, public)),
-        Kind::P384 => ("P-384", public_key_pem(kind, public)),
-        _ => (type_of(kind), public_key_pem(kind, public)),
+    let name = match state.kind {
+        Kind::P256 => "P-256",
+        Kind::P384 => "P-384",
+        kind => type_of(kind),
     };
-    // As in its JWKS, so that nobody goes on trusting it.
-    let text = if state.is_disabled { "" } else { &text };
     json!({"name": name, "public_key": text, "creation_time": time(version.created_s), "certificate_chain": ""})
+}
+
+fn public_text(state: KeyState, version: &KeyVersion) -> Option<String> {
+    let public = version.public_key.as_ref()?;
+    Some(match state.kind {
+        // As in its JWKS, so that nobody goes on trusting it.
+        _ if state.is_disabled => String::new(),
+        Kind::Ed25519 => BASE64_STANDARD.encode(public),
+        kind => public_key_pem(kind, public),
+    })
 }
 
 /// Their author would count on them.

@@ -6,14 +6,13 @@ mod methods;
 mod tools;
 mod uses;
 
-use hyper::http::request::Parts;
-use kedge_api::decode_query;
 use kedge_client::KeyOp;
 
-use self::keys::Keys;
+use self::keys::{Keys, Versions};
 use super::{
-    answer::{Answer, asks_to_list, unsupported},
+    answer::{Answer, findable, unsupported},
     fields::Fields,
+    query::Query,
 };
 use crate::backend::Backend;
 
@@ -22,12 +21,11 @@ pub(super) const MAX_BODY_BYTES: usize = 2 << 20;
 
 pub(super) async fn answer(
     backend: &Backend,
-    head: &Parts,
+    query: &Query,
     method: &str,
     (folder, path): (&str, &str),
     fields: Fields,
 ) -> Answer {
-    let [list] = decode_query(head.uri.query(), ["list"])?;
     let (client, (section, name)) = (&backend.client, path.split_once('/').unwrap_or((path, "")));
     let keys = Keys {
         client,
@@ -48,12 +46,15 @@ pub(super) async fn answer(
     let run = |op, name| hashed(op, (name, None), true);
     let prove = |op| hashed(op, split_hash(name), true);
     match (method, section) {
-        ("LIST" | "GET", "keys") if method == "LIST" || asks_to_list(list.as_deref()) => match name
-        {
+        (_, "keys") if query.lists => match name {
             "" => keys::list(keys).await,
             _ => Err(unsupported("listing some keys; list transit/keys")),
         },
-        ("GET", "keys") => keys::read(keys, &stored(name)).await,
+        ("GET", "keys") => keys::read(keys, findable(&stored(name))?).await,
+        ("GET", "export") => match name.strip_prefix("public-key/").map(split_version) {
+            Some((name, wanted)) => keys::export(keys, findable(&stored(name))?, wanted).await,
+            None => Err(unknown()),
+        },
         ("DELETE", "keys") => keys::delete(keys, &stored(name)).await,
         ("POST", "keys") => match name.rsplit_once('/') {
             Some((name, "rotate")) => keys::rotate(keys, &stored(name), &fields).await,
@@ -94,6 +95,16 @@ fn split_hash(path: &str) -> (&str, Option<&str>) {
     match path.rsplit_once('/') {
         Some((key, last)) if is_hash(last) => (key, Some(last)),
         _ => (path, None),
+    }
+}
+
+/// Likewise, only `latest`, `7` and `v7` are taken for a version.
+fn split_version(path: &str) -> (&str, Versions) {
+    let (key, last) = path.rsplit_once('/').unwrap_or((path, ""));
+    match (last, last.trim_start_matches('v').parse()) {
+        ("latest", _) => (key, Versions::Latest),
+        (_, Ok(number)) => (key, Versions::Number(number)),
+        _ => (path, Versions::All),
     }
 }
 
