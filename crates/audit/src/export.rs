@@ -7,11 +7,11 @@ use std::{
     path::Path,
 };
 
-use kedge_core::{audit::AuditHead, ids::Nonce, wire};
+use kedge_core::{audit::AuditHead, crypto::Signed, deposit::Deposit, ids::Nonce, wire};
 use kedge_folder::{Folder, Subfolder, if_found};
 use serde::{Deserialize, Serialize};
 
-use crate::{files::Name, past::Needless, pieces::Pieces};
+use crate::{deposits, files::Name, past::Needless, pieces::Pieces};
 
 const PIECE_BYTES: u64 = 4 << 20;
 /// A node takes 128 KiB from an admin, and a chain takes up to 84 bytes.
@@ -49,13 +49,17 @@ pub struct Unseen {
     /// How far each file that was listed has been sent.
     sent: BTreeMap<Name, u64>,
     needless: Needless,
+    /// Those that are yet to be sent. They are few and small, so each reader gets them all.
+    deposits: Vec<Signed<Deposit>>,
 }
 
 impl Unseen {
     pub fn new(folder: &Subfolder, seen: Seen) -> io::Result<Self> {
+        let folder = if_found(folder.open())?;
         let mut unseen = Self {
             seen,
-            folder: if_found(folder.open())?,
+            deposits: folder.as_ref().map_or(Ok(Vec::new()), deposits::list)?,
+            folder,
             files: Default::default(),
             current: None,
             sent: BTreeMap::new(),
@@ -120,6 +124,10 @@ impl Unseen {
     }
 
     fn piece(&mut self) -> io::Result<Option<Vec<u8>>> {
+        if let Some(deposit) = self.deposits.pop() {
+            let name = wire::encode(&deposits::name_of(&deposit));
+            return Ok(Some([name, wire::encode(&deposit)].concat()));
+        }
         while self.current.is_none() {
             let Some((name, folder)) = self.next_file()?.zip(self.folder.as_ref()) else {
                 return Ok(None);
@@ -185,13 +193,16 @@ impl Iterator for Unseen {
     }
 }
 
-/// The reader's side: adds a piece to its file in `folder`, and returns that file's name.
-pub fn spool(folder: &Path, piece: &[u8]) -> io::Result<Name> {
+/// The reader's side: adds a piece to its file in `folder`, and returns that file's name if it is a chain's.
+pub fn spool(folder: &Path, piece: &[u8]) -> io::Result<Option<Name>> {
     let (name, bytes): (&str, _) = wire::decode_prefix(piece).map_err(io::Error::other)?;
+    if deposits::is_name(name) {
+        return deposits::spool(folder, bytes).map(|()| None);
+    }
     let name = Name::parse(name.as_ref()).ok_or(io::ErrorKind::InvalidData)?;
     let path = folder.join(name.to_string());
     (OpenOptions::new().append(true).create(true).open(path)?).write_all(bytes)?;
-    Ok(name)
+    Ok(Some(name))
 }
 
 #[cfg(test)]

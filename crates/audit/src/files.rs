@@ -53,6 +53,8 @@ pub struct Batch {
     pub plain: Vec<u8>,
     /// In its file.
     pub bytes: u64,
+    /// The place of the key that opened it.
+    pub key: usize,
 }
 
 /// The trail files that are directly in `folder`. A link or a pipe is none.
@@ -133,10 +135,12 @@ impl Batches {
     fn authentic(&self, header: Header, bytes: &[u8]) -> Option<Batch> {
         let length = u32::try_from(bytes.len().checked_sub(PREFIX_BYTES)?).ok()?;
         let is_whole = bytes.starts_with(&length.to_le_bytes());
-        let keys = self.keys.iter().rev();
-        let mut keys = keys.filter(|key| is_whole && key.generation == header.generation);
+        let keys = self.keys.iter().enumerate().rev();
+        let mut keys = keys.filter(|(_, key)| is_whole && key.generation == header.generation);
+        let (key, plain) = keys.find_map(|(at, key)| Some((at, header.open(bytes, key)?)))?;
         Some(Batch {
-            plain: keys.find_map(|key| header.open(bytes, key))?,
+            key,
+            plain,
             head: header.head(bytes),
             bytes: bytes.len() as u64,
             header,

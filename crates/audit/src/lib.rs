@@ -5,9 +5,11 @@
 //! outgrow their room, `thin` takes the largest accounts' oldest records, and the rest are `kept`.
 //! `verify` reads it all back against the registry's heads, and `writes` says if a write has no record.
 //! `export` takes what a reader lacks off the node, but for the `past` that it does not want.
+//! The `deposits` beside the batches open them if the registry forgets their key.
 
 mod batch;
 mod blocks;
+mod deposits;
 mod export;
 mod files;
 mod kept;

@@ -9,13 +9,15 @@ use std::{
 
 use kedge_core::{
     audit::{AuditHead, AuditKey},
+    crypto::Signed,
+    deposit::Deposit,
     ids::{Hash, NodeId, Nonce},
 };
 use rangemap::RangeSet;
 use serde::Serialize;
 
 use crate::{
-    Event, Record,
+    Event, Record, deposits,
     files::{Batch, Batches, Name},
     kept::Remnant,
     reach::Reach,
@@ -29,6 +31,10 @@ pub struct Folder {
     complete_through: BTreeMap<Nonce, u64>,
     /// A batch with no record from this time on, nor any before it in its chain, stands for all of those. None is read or missed.
     pub since_ms: u64,
+    /// Their signatures are yet to be checked.
+    pub deposits: Vec<Signed<Deposit>>,
+    /// Keys from those, which the registry has forgotten.
+    pub forgotten_keys: BTreeMap<NodeId, Vec<AuditKey>>,
 }
 
 /// One boot's chain, as found.
@@ -83,6 +89,10 @@ pub enum Problem {
     Forked(u64),
     #[error("the node removed {records} old records to make room, and kept the others around them")]
     Removed { records: u64 },
+    #[error(
+        "the registry has gone back to before its key, so its records are unanchored: its end may be missing, and an admin or auditor of that time could have changed them"
+    )]
+    Unanchored,
 }
 
 pub struct Entry<'a> {
@@ -90,12 +100,16 @@ pub struct Entry<'a> {
     pub chain: Nonce,
     pub number: u64,
     pub record: Record<'a>,
+    /// See [`Problem::Unanchored`].
+    pub is_unanchored: bool,
 }
 
 impl Folder {
     /// Adds the trail files that are directly in `folder`.
     pub fn add(&mut self, folder: &Path) -> io::Result<()> {
-        let names = kedge_folder::Folder::open(folder)?.names()?;
+        let opened = kedge_folder::Folder::open(folder)?;
+        self.deposits.extend(deposits::list(&opened)?);
+        let names = opened.names()?;
         let named = |it: &String| Some((Name::parse(it.as_ref())?, folder.join(it)));
         self.files.extend(names.iter().filter_map(named));
         Ok(())
@@ -132,6 +146,8 @@ impl Folder {
         heads: &[AuditHead],
         mut each: impl FnMut(Entry<'_>),
     ) -> io::Result<Vec<Chain>> {
+        let forgotten = self.forgotten_keys.get(&node).map_or(&[][..], |it| it);
+        let keys = &[forgotten, keys].concat();
         let mut predecessors = Vec::new();
         let mut each = |entry: Entry<'_>| match entry.record.event {
             Event::Follows(head) => predecessors.push((head, entry.chain, entry.record.time_ms)),
@@ -151,6 +167,7 @@ impl Folder {
         for head in heads.iter().filter(|it| !is_sum(it)) {
             readers.of(head.chain).anchor = Some(*head);
         }
+        let mut unanchored = BTreeSet::new();
         // Whole files sort before kept ones, which then only fill the gaps.
         for (name, path) in self.files.iter().filter(|(name, _)| name.node == node) {
             let batches = match kedge_folder::open_file(path) {
@@ -163,6 +180,17 @@ impl Folder {
             }
             for batch in batches {
                 let (offset, batch) = batch?;
+                // † The heads that would expose a change were lost with the key.
+                let is_unanchored = batch.as_ref().is_some_and(|it| it.key < forgotten.len());
+                let mut each = |entry: Entry<'_>| {
+                    if is_unanchored {
+                        unanchored.insert(entry.chain);
+                    }
+                    each(Entry {
+                        is_unanchored,
+                        ..entry
+                    })
+                };
                 let read = batch.and_then(|batch| match name.is_kept {
                     true => Remnant::of(&batch).map(|mut remnant| {
                         let reader = readers.of(remnant.chain);
@@ -186,6 +214,9 @@ impl Folder {
                     });
                 }
             }
+        }
+        for chain in unanchored {
+            readers.of(chain).found.problems.push(Problem::Unanchored);
         }
         for &(head, _, time_ms) in &predecessors {
             let reader = readers.of(head.chain);
@@ -358,6 +389,7 @@ impl Reader {
             chain: self.found.chain,
             number,
             record,
+            is_unanchored: false,
         });
     }
 

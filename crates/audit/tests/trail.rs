@@ -14,7 +14,8 @@ use kedge_audit::{
 };
 use kedge_core::{
     audit::{AuditHead, AuditKey, Verb, WriteRecord},
-    crypto::SecretKey,
+    crypto::{SecretKey, Signed, SigningKey},
+    deposit::{Deposit, Terms},
     ids::{AppId, AppName, NodeId},
     log::{Block, ERA_SHIFT, Effect, Header, Key, Notes},
     write::{Outcome, Receipt},
@@ -30,6 +31,7 @@ const ROOM: Room = Room {
 #[derive(Default)]
 struct Node {
     predecessor: Option<AuditHead>,
+    deposits: Arc<Mutex<Vec<Signed<Deposit>>>>,
     past: Mutex<Option<Vec<Block>>>,
     head: Arc<Mutex<Option<AuditHead>>>,
 }
@@ -41,6 +43,10 @@ impl Owner for Node {
 
     fn keys(&self) -> Vec<AuditKey> {
         AuditKey::all(&[SecretKey::from_bytes([2; 32])]).collect()
+    }
+
+    fn deposits(&self) -> Arc<Vec<Signed<Deposit>>> {
+        self.deposits.lock().unwrap().clone().into()
     }
 
     fn report(&self, head: AuditHead) {
@@ -439,4 +445,29 @@ fn a_boots_first_read_waits_for_a_reported_head() {
     drop(stall);
     until(|| !log.is_overdue(1));
     assert!(head.lock().unwrap().is_some());
+}
+
+/// As at the raise to format 7, which changes no key.
+#[test]
+fn a_deposit_that_comes_in_mid_file_is_stored_with_the_next_batch() {
+    let (folder, node) = (TempDir::new().unwrap(), Node::default());
+    let (deposits, key) = (node.deposits.clone(), node.keys().remove(0));
+    let trail = start(&folder, node);
+    until(|| bytes_in(folder.path()) > 0);
+    // The thread that makes room has had its look at the new file.
+    std::thread::sleep(Duration::from_millis(200));
+
+    let terms = Terms {
+        node: NODE,
+        generation: 0,
+        key: key.fingerprint(),
+        readers: BTreeSet::new(),
+    };
+    let deposit = Deposit::new(terms, &key, &BTreeSet::new(), &mut rand::rng()).unwrap();
+    let deposit = SigningKey::from_seed(&key.key).sign(&Default::default(), deposit);
+    deposits.lock().unwrap().push(deposit.clone());
+    close(&trail, 0);
+    let mut files = Folder::default();
+    files.add(folder.path()).unwrap();
+    assert_eq!(files.deposits, [deposit]);
 }

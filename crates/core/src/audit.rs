@@ -54,6 +54,11 @@ impl AuditKey {
         })
     }
 
+    /// Tells it from other keys, and gives nothing away.
+    pub fn fingerprint(&self) -> Hash {
+        Hash(*self.key.subkey("fingerprint", &[]).expose())
+    }
+
     /// One node's part of a [later root's](crate::trust::RegistryRoot::audit_keys).
     pub fn of_node(&self, node: &NodeId) -> Self {
         Self {

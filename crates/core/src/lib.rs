@@ -20,6 +20,7 @@ pub mod carry;
 pub mod clock;
 pub mod crypto;
 pub mod custody;
+pub mod deposit;
 pub mod derive;
 pub mod dropping;
 pub mod error;

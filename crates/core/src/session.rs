@@ -294,6 +294,9 @@ pub struct Admission {
     /// Unless it has no slot, or a recovery is under way.
     #[serde(with = "crate::format::since_7")]
     pub proof: Option<Box<Proof>>,
+    /// Of the newest audit key.
+    #[serde(with = "crate::format::since_7")]
+    pub deposit: Option<Box<crate::crypto::Signed<crate::deposit::Deposit>>>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -149,6 +149,8 @@ pub enum Call {
     Stands(Footing),
     /// From format 6: as `Status`, with the revoked clients' ids.
     WholeStatus,
+    /// From format 7: the key in it. Answered by [`Answer::AuditKey`].
+    OpenDeposit(Box<kedge_core::crypto::Signed<kedge_core::deposit::Deposit>>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -187,6 +189,8 @@ pub enum Answer {
     Successions(Vec<Succession>),
     /// As `Audit`, with the later roots' keys to every trail.
     AuditWith(Vec<Trail>, Vec<AuditKey>),
+    /// `None` if the deposit has no copy for this replica.
+    AuditKey(Option<AuditKey>),
 }
 
 impl Answer {

@@ -1,6 +1,7 @@
 //! A replica's side of its talk with admins.
 
 mod delegates;
+mod deposits;
 mod later_roots;
 mod papers;
 mod saved;
@@ -12,7 +13,9 @@ use kedge_consensus::Authorisation;
 use kedge_core::{
     attest::Platform,
     audit::AuditKey,
+    crypto::{Signed, UnsealKey},
     custody::Duty,
+    deposit::Deposit,
     ids::{Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::Caller,
     trust::{Endorsed, Succession},
@@ -55,6 +58,7 @@ pub(crate) struct Desk {
     /// The changes of admins that this replica's folder remembers, verified.
     pub remembered: Vec<Succession>,
     open_root: later_roots::Opener,
+    keeper_key: Option<UnsealKey>,
     calls: Vec<OpenCall>,
     recovering: Option<Recovering>,
     /// The last action that was written to this process's log.
@@ -80,6 +84,7 @@ enum Wish {
     /// Through this number.
     Actions(u64),
     Audit(Vec<NodeId>),
+    OpenDeposit(Box<Signed<Deposit>>),
     Admits(Box<Caller>),
     Foresee(Box<Action>),
     Order(Box<Pending>),
@@ -109,6 +114,7 @@ impl Desk {
             challenge,
             remembered: Vec::new(),
             open_root: Box::new(|_| None),
+            keeper_key: None,
             calls: Vec::new(),
             recovering: None,
             logged,
@@ -188,6 +194,7 @@ impl Registry {
             Call::ActionsThrough(last) => return Ok(Wish::Actions(last)),
             Call::Admits(caller) => return Ok(Wish::Admits(caller)),
             Call::Foresee(action) => return Ok(Wish::Foresee(action)),
+            Call::OpenDeposit(deposit) => return Ok(Wish::OpenDeposit(deposit)),
             Call::Audit(nodes) if nodes.len() <= MAX_SLOTS => return Ok(Wish::Audit(nodes)),
             Call::Audit(_) => return Err("name at most 5,000 nodes at a time".into()),
             Call::Order(endorsed) | Call::Insist(endorsed) => (endorsed, Rosters::default()),
@@ -377,6 +384,9 @@ impl Registry {
                 keys if keys.is_empty() => Answer::Audit(self.trails(nodes)),
                 keys => Answer::AuditWith(self.trails(nodes), keys),
             }),
+            Wish::OpenDeposit(deposit) if is_confirmed => {
+                Some(self.open_deposit(deposit, &call.session.admin))
+            }
             Wish::Order(order) if is_confirmed => self
                 .pursue(order)
                 .or_else(|| is_late.then(|| Answer::Pending(self.obstacle_to(order)))),
@@ -394,7 +404,7 @@ impl Registry {
                     && !it.is_on_its_way
                     && state.record_of(&it.hash).is_none()
             }
-            Wish::Audit(_) | Wish::Actions(_) => {
+            Wish::Audit(_) | Wish::OpenDeposit(_) | Wish::Actions(_) => {
                 !policy.admins.keys.contains(key) && !policy.custody.has(key, &Duty::Audit)
             }
             _ => false,
@@ -420,7 +430,7 @@ impl Registry {
             // Its signers are judged, and it may be what has removed its caller.
             Wish::Order(_) | Wish::Saved(_) => return true,
             Wish::Members => Call::Members,
-            Wish::Audit(_) | Wish::Actions(_) => Call::Actions,
+            Wish::Audit(_) | Wish::OpenDeposit(_) | Wish::Actions(_) => Call::Actions,
             _ => Call::Status,
         };
         self.is_admin(call.from, &call.session)

@@ -501,6 +501,7 @@ impl Registry {
             audit_keys: Vec::from_iter(self.later_audit_keys().iter().map(|it| it.of_node(&node))),
             node_keys: self.root.node_keys(&node, self.state().view.key_generation),
             proof: self.proof_for(&id).map(Box::new),
+            deposit: self.deposit_for(node).map(Box::new),
             guards: self.state().view.policy.custody.guards.clone(),
             tls_key: registration.tls_key.clone(),
             client_address: registration.client_address.clone(),

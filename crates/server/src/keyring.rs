@@ -62,6 +62,10 @@ impl Keyring {
         &self.first
     }
 
+    pub(crate) fn keeper_key(&self) -> Option<UnsealKey> {
+        self.keeper.as_ref().map(|it| it.1.clone())
+    }
+
     /// `None` until a replica that has it has sealed it to this one.
     pub(crate) fn open(&self, root: &Root) -> Option<Arc<Held>> {
         let mut opened = self.opened.lock();

@@ -5,6 +5,8 @@ use std::{collections::HashMap, net::IpAddr, sync::Arc, time::Duration};
 use kedge_audit::{Event, Owner, Record};
 use kedge_core::{
     audit::{AuditHead, AuditKey},
+    crypto::Signed,
+    deposit::Deposit,
     error::{Code, Error},
     ids::{AppId, AppName, NodeId},
     log::Block,
@@ -94,6 +96,10 @@ impl Owner for Audited {
 
     fn keys(&self) -> Vec<AuditKey> {
         self.0.audit_keys()
+    }
+
+    fn deposits(&self) -> Arc<Vec<Signed<Deposit>>> {
+        self.0.audit_deposits.load_full()
     }
 
     fn report(&self, head: AuditHead) {

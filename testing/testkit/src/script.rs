@@ -267,6 +267,7 @@ impl Script {
             proof: (self.view.format >= Format::V7).then(|| proof.into()),
             audit_head: None,
             audit_keys: Vec::new(),
+            deposit: None,
             guards: self.view.policy.custody.guards.clone(),
             is_format_4: true,
             later: Vec::new(),

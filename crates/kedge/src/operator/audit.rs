@@ -1,6 +1,7 @@
 //! `kedge audit`: checking and searching the key nodes' audit trails.
 
 mod export;
+mod forgotten;
 mod unused;
 
 use std::{
@@ -141,6 +142,9 @@ impl Trails {
         // Listed again, so that a running node's files are ahead of its head.
         let mut files = self.files()?;
         files.since_ms = since_ms;
+        for trail in &trails {
+            forgotten::reclaim_keys(&registry, trail, &mut files)?;
+        }
         let mut kills = BTreeMap::new();
         let (mut chains, mut writes) = (Vec::new(), Writes::default());
         for Trail {
@@ -352,9 +356,12 @@ fn find(operator: &mut Operator, filter: &Filter, trails: &Trails) -> Result<Rep
         "detail",
         "request_id",
     ];
-    let rows = found
-        .iter()
-        .map(|record| fields.map(|field| cell(&record[field])));
+    let rows = found.iter().map(|record| {
+        fields.map(|field| match (field, record.get("unanchored")) {
+            ("result", Some(_)) => cell(&record[field]) + " (unanchored)",
+            _ => cell(&record[field]),
+        })
+    });
     let header = [
         "TIME", "NODE", "APP", "INSTANCE", "EVENT", "NAME", "RESULT", "DETAIL", "REQUEST",
     ];

@@ -11,7 +11,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use kedge_core::{
     attest::Platform,
-    crypto::{Sealed, Signature, SigningKey},
+    audit::AuditKey,
+    crypto::{Sealed, Signature, Signed, SigningKey},
+    deposit::Deposit,
     error::{Code, Error},
     format::Format,
     ids::{Hash, NodeId, Nonce},
@@ -364,6 +366,27 @@ impl Registry {
     pub fn audit(&self, nodes: Vec<NodeId>) -> Result<Vec<Trail>> {
         let answer = self.call(None, Call::Audit(nodes))?;
         answer.trails().ok_or_else(|| unexpected(answer))
+    }
+
+    /// The inner error says why the caller does not get the key.
+    pub fn open_deposit(&self, deposit: &Signed<Deposit>) -> Result<Result<AuditKey, String>> {
+        // A host can plant any number.
+        if let Err(why) = deposit.verify(&self.trust.registry, &self.trust.cluster()) {
+            return Ok(Err(why.to_string()));
+        }
+        let call = Call::OpenDeposit(Box::new(deposit.clone()));
+        let slots = (0..self.trust.replicas.len() as u8).map(Some);
+        let of_each = slots.filter_map(|slot| self.call(slot, call.clone()).ok());
+        let key = |answer| match answer {
+            Answer::AuditKey(key) => key,
+            _ => None,
+        };
+        Ok(match self.settled(call.clone())? {
+            Answer::Refused(why) => Err(why),
+            first @ Answer::AuditKey(_) => ([first].into_iter().chain(of_each).find_map(key))
+                .ok_or("no replica of its time answers".into()),
+            other => return Err(unexpected(other)),
+        })
     }
 
     /// Repeats the order until it is decided, and returns the epoch that shows it.

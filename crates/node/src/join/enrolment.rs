@@ -125,6 +125,10 @@ impl Enrolment {
         (self.admitted_ms, self.certificate_ends_ms) = (cx.gate.time_ms(), None);
         (self.disk_keys).add(&setup.sealing_key, &admission.node_keys, &admission.guards);
         self.has_later_audit_keys = !admission.audit_keys.is_empty();
+        let deposits = cx.gate.audit_deposits.load_full();
+        if let Some(new) = admission.deposit.filter(|it| !deposits.contains(it)) {
+            (cx.gate.audit_deposits).store(Arc::new([&deposits[..], &[*new]].concat()));
+        }
         let first = AuditKey::all(&admission.node_keys);
         let audit_keys = first.chain(admission.audit_keys).collect();
         cx.gate.audit_keys.store(Arc::new(audit_keys));

@@ -73,6 +73,8 @@ pub struct Gate {
     pub(crate) do_writes_commit: AtomicBool,
     pub(crate) is_verdict_wanted: AtomicBool,
     pub(crate) audit_keys: ArcSwap<Vec<AuditKey>>,
+    /// All that this process has been given, each before its key.
+    pub audit_deposits: ArcSwap<Vec<kedge_core::crypto::Signed<kedge_core::deposit::Deposit>>>,
     past_blocks: Mutex<Option<PastBlocks>>,
     /// The last head of this node that the registry had at its latest admission.
     pub audit_predecessor: ArcSwapOption<AuditHead>,
@@ -264,6 +266,7 @@ impl Gate {
             do_writes_commit: AtomicBool::new(false),
             is_verdict_wanted: AtomicBool::new(false),
             audit_keys: ArcSwap::default(),
+            audit_deposits: ArcSwap::default(),
             past_blocks: Mutex::default(),
             distances: Default::default(),
             served: ArcSwapOption::empty(),

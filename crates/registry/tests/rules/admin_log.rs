@@ -158,25 +158,6 @@ pub fn replace_root(world: &mut World) {
 }
 
 #[test]
-#[should_panic(expected = "no key opens those records")]
-fn known_issue_a_root_that_every_server_forgets_takes_its_audit_records_along() {
-    let mut world = World::serving(3);
-    let keys = |world: &mut World| {
-        let trails = world.call(Call::Audit(vec![world.nodes[0].id()])).trails();
-        trails.unwrap().remove(0).keys
-    };
-    let old = crate::branches::snapshot(&world);
-    replace_root(&mut world);
-    let used = keys(&mut world).pop().unwrap();
-    crate::branches::go_back(&mut world, &old, 0..3);
-    world.await_anchors(5000);
-    assert!(
-        keys(&mut world).contains(&used),
-        "no key opens those records"
-    );
-}
-
-#[test]
 fn the_first_root_opens_no_volume_from_after_the_next() {
     let mut world = with_app();
     fill_log(&mut world, 30);

@@ -7,6 +7,7 @@ mod beacon;
 mod branches;
 mod confirms;
 mod custody;
+mod deposits;
 mod descent;
 mod dropped_orders;
 mod dropping;

@@ -192,6 +192,7 @@ mod tests {
             proof: None,
             audit_head: None,
             audit_keys: Vec::new(),
+            deposit: None,
             node_keys: Vec::new(),
             certificate: Vec::new(),
             later: Vec::new(),

@@ -76,6 +76,9 @@ impl Driver {
     ) -> Self {
         let opener = keyring.clone();
         registry.open_roots_with(move |root| Some(opener.open(root)?.root.clone()));
+        if let Some(key) = keyring.keeper_key() {
+            registry.open_deposits_with(key);
+        }
         Self {
             cluster: registry.cluster(),
             last_lease: None,

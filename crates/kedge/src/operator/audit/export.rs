@@ -27,6 +27,7 @@ use rustix::{fs::FileType, io::Errno};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::forgotten;
 use crate::{
     exit,
     operator::{Operator, Registry, admins},
@@ -233,7 +234,7 @@ fn fetch(
                 "it sends more than a trail has room for; look in its audit folder"
             );
             let name = kedge_audit::spool(spool, piece).context("cannot keep a node's trail")?;
-            kept.extend(name.is_kept.then_some(name.chain));
+            kept.extend(name.filter(|it| it.is_kept).map(|it| it.chain));
             Ok(())
         },
     );
@@ -246,6 +247,7 @@ fn fetch(
 fn fetched(registry: &Registry, trail: &Trail, seen: &Seen, spool: &Path) -> Result<Folder> {
     let mut files = Folder::default();
     files.add(spool)?;
+    forgotten::reclaim_keys(registry, trail, &mut files)?;
     if !seen.kept.is_empty() {
         // A chain that has begun since had no records then.
         let now = registry.audit(Vec::new())?;
@@ -536,6 +538,7 @@ pub(super) fn describe(
         chain,
         number,
         record,
+        is_unanchored,
     }: &Entry<'_>,
 ) -> Value {
     let versioned = |event, name, version: Result<u64, Code>| {
@@ -590,7 +593,7 @@ pub(super) fn describe(
         Event::PetitionRefused { from, why } => refused("login", from, why),
         Event::CertificateRefused { from, why } => refused("connect", from, why),
     };
-    json!({
+    let mut line = json!({
         "time": timestamp(record.time_ms),
         "node": node,
         "chain": chain,
@@ -603,5 +606,9 @@ pub(super) fn describe(
         "result": failure.map_or(json!("ok"), |code| json!(code)),
         "detail": detail,
         "request_id": Some(record.request_id).filter(|it| !it.is_empty()),
-    })
+    });
+    if *is_unanchored {
+        line["unanchored"] = true.into();
+    }
+    line
 }

@@ -188,6 +188,8 @@ impl World {
         let mut registry = Registry::new(config, &self.replicas[slot].disk)
             .unwrap()
             .knowing(self.genesis);
+        let [_, keeper_key] = enclave.keeper_keys();
+        registry.open_deposits_with(keeper_key);
         for (other, process) in self.replicas.iter_mut().flat_map(|it| &mut it.process) {
             process.replica_connected(id);
             registry.replica_connected(*other);

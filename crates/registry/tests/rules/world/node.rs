@@ -73,6 +73,7 @@ pub struct Boot {
     pub id: IncarnationId,
     pub keys: Vec<SecretKey>,
     pub proof: Option<Box<kedge_core::proof::Proof>>,
+    pub deposit: Option<kedge_core::crypto::Signed<kedge_core::deposit::Deposit>>,
     pub denied: Option<Refusal>,
     pub stamp: Option<Stamp>,
     /// Since its last denial.
@@ -188,6 +189,7 @@ impl Node {
             }
             ToNode::Admitted(admission) => {
                 boot.proof.clone_from(&admission.proof);
+                boot.deposit = admission.deposit.as_deref().cloned();
                 (boot.keys, boot.denied, boot.talk_at) = (admission.node_keys.clone(), None, now);
             }
             ToNode::Denied(why) => (boot.denied, boot.confirmed_since) = (Some(why.clone()), None),
