@@ -249,6 +249,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A proof outlived the raise, and kept its node from being heard](bugs/a-proof-outlived-the-raise.md)
 - [Status advised a loss where a certificate would do](bugs/status-advised-a-loss-before-a-certificate.md)
 - [A node that could not serve blamed its audit trail](bugs/a-node-that-could-not-serve-blamed-its-trail.md)
+- [A node's first audit file passed for its newest](bugs/a-first-file-passed-for-the-newest.md)
 - [A root that every server forgot took its audit records along](bugs/a-forgotten-root-takes-audit-records.md)
 - [A restore gave back rights that had ended](bugs/a-restore-gave-back-ended-rights.md)
 - [A short boot served reads, and left no trace](bugs/a-short-boot-left-no-trace.md)

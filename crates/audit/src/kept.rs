@@ -25,6 +25,15 @@ use crate::{
 const REMNANT_BYTES: usize = 1 << 20;
 /// No reader takes it for part of the trail, and the next draft overwrites it.
 const DRAFT: &str = "thinning.tmp";
+/// The start of a run that never had a record, such as a node's first batch.
+pub const UNDATED: u64 = u64::MAX;
+
+pub fn first_known(earlier_ms: u64, later_ms: u64) -> u64 {
+    match earlier_ms {
+        UNDATED => later_ms,
+        known => known,
+    }
+}
 
 /// All that is left of an unbroken run of one chain's records.
 pub struct Remnant<'a> {
@@ -112,7 +121,7 @@ impl<'a> Remnant<'a> {
             chain: name.chain,
             numbers: batch.numbers(),
             closes: batch.header.closes,
-            from_ms: records.first().map_or(u64::MAX, |(_, it)| it.time_ms),
+            from_ms: records.first().map_or(UNDATED, |(_, it)| it.time_ms),
             reach,
             records,
         })
@@ -156,6 +165,7 @@ impl<'a> Draft<'a> {
             (run, Vec::new())
         });
         (run.numbers.end, run.closes) = (remnant.numbers.end, remnant.closes);
+        run.from_ms = first_known(run.from_ms, remnant.from_ms);
         // The batch that closes a chain has neither records nor a reach.
         if !remnant.numbers.is_empty() {
             run.reach = remnant.reach;

@@ -10,7 +10,7 @@ use kedge_folder::Folder;
 use crate::{
     Event, Record,
     files::{self, Batches, Name},
-    kept::{Draft, Remnant},
+    kept::{Draft, Remnant, UNDATED, first_known},
     record::Account,
 };
 
@@ -134,7 +134,7 @@ impl Survey {
     fn of(folder: &Folder, name: &Name, bytes: u64, keys: &[AuditKey]) -> io::Result<Option<Self>> {
         let (mut from_ms, mut parts) = (None, HashMap::<_, f64>::new());
         each_remnant(folder, name, keys, |remnant| {
-            from_ms.get_or_insert(remnant.from_ms);
+            from_ms = Some(first_known(from_ms.unwrap_or(UNDATED), remnant.from_ms));
             for (_, record) in &remnant.records {
                 *parts.entry(record.account()).or_default() += weight(record);
             }

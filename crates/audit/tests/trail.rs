@@ -166,6 +166,8 @@ fn a_flood_displaces_only_its_own_oldest_reads() {
     fs::write(&foreign, [9; 100]).unwrap();
     let head = node.head.clone();
     let trail = start(&folder, node);
+    // A node's first batch has no record.
+    until(|| head.lock().unwrap().is_some());
     let (log, name, rounds) = (trail.log(0), "n".repeat(500), 8);
     for time_ms in 0..rounds {
         let record = |app, event| Record {
