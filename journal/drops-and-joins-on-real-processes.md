@@ -1,7 +1,7 @@
 # Drops and borrowed reads, checked on real processes
 
 Dropping silent members and reading through a peer had been checked by those who built them. A model tester that wrote neither listed what `docs/membership.md` and
-`docs/joining.md` promise, and wrote faults against each promise. The witness in `testing/witness` recorded every request and answer, and checked the record.
+`docs/joining.md` promise, and wrote faults against each promise. The witness in `testing/independent` recorded every request and answer, and checked the record.
 
 Each cluster had 7 key nodes, at times 11, and 5 replicas in three regions, with a floor of 3, 4 or 5. Links were held to 1.5 MB/s, so that copying a store of 20 to 45 MB took several seconds.
 That stood in for a large store. The faults were a throwaway script, and are not in the test suite.

@@ -28,4 +28,4 @@ The one late answer of [the first runs](../an-independent-check.md) did not come
 
 **Cost.** About 20 s in the short run.
 
-**Test.** `test_a_revoked_node_ends_only_what_the_network_had_held`, and the one after it, in `testing/witness/tests/test_check.py`.
+**Test.** `test_a_revoked_node_ends_only_what_the_network_had_held`, and the one after it, in `testing/independent/tests/test_check.py`.

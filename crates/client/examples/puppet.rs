@@ -1,4 +1,4 @@
-//! Lets `testing/witness/answers` call the library. Its one argument is a profile.
+//! Lets `testing/independent/answers` call the library. Its one argument is a profile.
 //!
 //! Each line of input is a call, such as `["read", "db/"]`, and is answered as by `kedge --json`.
 

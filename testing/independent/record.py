@@ -229,7 +229,7 @@ class Record:
     silences: list[Silence] = field(default_factory=list)
     samples: list[Sample] = field(default_factory=list)
     faults: list[Span] = field(default_factory=list)
-    # When a node had no working clock or CPU, and when the recorder itself ("witness") was kept waiting.
+    # When a node had no working clock or CPU, and when the recorder itself ("recorder") was kept waiting.
     stalls: list[Span] = field(default_factory=list)
     leaks: list[str] = field(default_factory=list)
     troubles: list[str] = field(default_factory=list)

@@ -2,7 +2,7 @@
 
 import re
 
-from testing.witness.cluster import ROOT
+from testing.independent.cluster import ROOT
 
 
 def test_each_named_test_exists():

@@ -266,7 +266,7 @@ class Cluster:
         setups = []
         for region in range(len(REGIONS)):
             self.proxies.append(
-                start_tied((sys.executable, ROOT / "testing/witness/network.py"))
+                start_tied((sys.executable, ROOT / "testing/independent/network.py"))
             )
             own = [ip for ip in regions if regions[ip] == region]
             routes = [(ip, ports[ip], HIDDEN_PORT, False) for ip in own]

@@ -257,11 +257,11 @@ def _waits(record: Record, verdict: Verdict) -> None:
         if wait > LONGEST_WAIT / 2:
             if _stalls(record, call.via, call.sent, call.ended):
                 continue
-            wait -= sum(_stalls(record, "witness", call.sent, call.ended))
+            wait -= sum(_stalls(record, "recorder", call.sent, call.ended))
         if call.status != NOT_SENT:
             verdict.require("timely", wait <= LONGEST_WAIT, call)
             longest = max(longest, wait)
-    delays = [s.end - s.start for s in record.stalls if s.what == "witness"]
+    delays = [s.end - s.start for s in record.stalls if s.what == "recorder"]
     verdict.notes.append(
         f"longest wait {longest:.2f} s; the recorder's own longest delay {max(delays, default=0):.2f} s"
     )
@@ -361,7 +361,7 @@ def _duty(record: Record, duty: Duty, verdict: Verdict) -> None:
     good = [min(call.ended, duty.end) for call in calls if call.status in INFORMATIVE]
     marks = pairwise([duty.start, *sorted(good), duty.end])
     gap = max(
-        b - a - sum(_stalls(record, "witness", a, b)[:STALLS_A_CALL]) for a, b in marks
+        b - a - sum(_stalls(record, "recorder", a, b)[:STALLS_A_CALL]) for a, b in marks
     )
     what = f"{duty.why} {len(good)} of {len(calls)} {'/'.join(duty.ops)} answered, longest gap {gap:.2f} s"
     holds = gap <= duty.longest_gap and len(good) >= duty.least_share * len(calls)

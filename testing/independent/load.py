@@ -482,4 +482,4 @@ class Load:
             due = monotonic() + 0.02
             await asyncio.sleep(0.02)
             if monotonic() > due + 0.02:
-                self.record.stalls.append(Span("witness", due, monotonic()))
+                self.record.stalls.append(Span("recorder", due, monotonic()))

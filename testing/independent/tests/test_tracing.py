@@ -7,10 +7,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from testing.witness import tracing
-from testing.witness.faults import Hosts
-from testing.witness.record import Record
-from testing.witness.tracing import Traced, Tracer
+from testing.independent import tracing
+from testing.independent.faults import Hosts
+from testing.independent.record import Record
+from testing.independent.tracing import Traced, Tracer
 
 FALSEHOODS = {
     "wrong ids": lambda it: setattr(it.read, "echo", "other"),

@@ -5,10 +5,10 @@ from math import inf
 
 import pytest
 
-from testing.witness.__main__ import leaks
-from testing.witness.check import check
-from testing.witness.load import MARK
-from testing.witness.record import (
+from testing.independent.__main__ import leaks
+from testing.independent.check import check
+from testing.independent.load import MARK
+from testing.independent.record import (
     Bar,
     Call,
     Crowd,
@@ -587,7 +587,7 @@ def test_a_late_answer_counts_unless_the_recorder_or_the_node_was_stalled():
     calls, record = right()
     calls["refused"].ended = 9.4
     assert judged(calls, record).exit_code() == 2
-    for who in ("witness", "node-0"):
+    for who in ("recorder", "node-0"):
         record.stalls = [Span(who, 8.9, 9.4)]
         assert judged(calls, record).exit_code() == 0
 
@@ -607,9 +607,9 @@ def test_a_repeated_record_breaks_the_audit_promise():
 def test_a_long_stall_of_the_recorder_explains_a_gap_but_many_short_ones_do_not():
     calls, record = right()
     record.duties[0].start = -4
-    record.stalls = [Span("witness", -4, 0.5)]
+    record.stalls = [Span("recorder", -4, 0.5)]
     assert judged(calls, record).exit_code() == 0
-    record.stalls = [Span("witness", n / 20, (n + 1) / 20) for n in range(-80, 10)]
+    record.stalls = [Span("recorder", n / 20, (n + 1) / 20) for n in range(-80, 10)]
     assert "P6 pace" in judged(calls, record).broken
 
 

@@ -4,9 +4,9 @@ from dataclasses import replace
 
 import pytest
 
-from testing.witness.kept import check_histories
-from testing.witness.record import VaultCall
-from testing.witness.verdict import Verdict
+from testing.independent.kept import check_histories
+from testing.independent.record import VaultCall
+from testing.independent.verdict import Verdict
 
 # The op, the number asked for, the value, the number answered and the status. One follows the other.
 RIGHT = {

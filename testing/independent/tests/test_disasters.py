@@ -5,9 +5,9 @@ from math import inf
 
 import pytest
 
-from testing.witness.disasters.judge import judge
-from testing.witness.disasters.story import Acceptance, Disaster
-from testing.witness.record import Call, Record
+from testing.independent.disasters.judge import judge
+from testing.independent.disasters.story import Acceptance, Disaster
+from testing.independent.record import Call, Record
 
 FORGOTTEN = {"registry_forgot": True, "nodes_forgot": True}
 

@@ -42,7 +42,7 @@ from .upgrade import Upgrade
 
 def main() -> int:
     parser = argparse.ArgumentParser(
-        prog="python3 -m testing.witness", description=__doc__
+        prog="python3 -m testing.independent", description=__doc__
     )
     add = parser.add_argument
     add(
@@ -140,7 +140,7 @@ def main() -> int:
     if options.out and options.out.exists():
         parser.error(f"{options.out} exists; name a new folder")
 
-    folder = (options.out or Path(tempfile.mkdtemp(prefix="witness-"))).absolute()
+    folder = (options.out or Path(tempfile.mkdtemp(prefix="independent-"))).absolute()
     folder.mkdir(parents=True, exist_ok=True)
     print(f"seed {options.seed}, in {folder}", flush=True)
     record = Record()

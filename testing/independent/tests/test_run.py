@@ -4,10 +4,10 @@ import os
 import subprocess
 import sys
 
-from testing.witness.check import check
-from testing.witness.cluster import ROOT
-from testing.witness.record import Record
-from testing.witness.verdict import PROMISES
+from testing.independent.check import check
+from testing.independent.cluster import ROOT
+from testing.independent.record import Record
+from testing.independent.verdict import PROMISES
 
 KEDGE = os.environ.get("KEDGE_BINARY", str(ROOT / "target/debug/kedge"))
 FAULTS = [
@@ -32,7 +32,7 @@ LONG = {"custody", "destroyed", "leased", "veto", "tracing"}
 
 
 def test_no_answer_is_wrong_and_service_returns(tmp_path_factory):
-    out = tmp_path_factory.mktemp("witness") / "run"
+    out = tmp_path_factory.mktemp("independent") / "run"
     options = [
         "--rate",
         "100",
@@ -47,7 +47,7 @@ def test_no_answer_is_wrong_and_service_returns(tmp_path_factory):
     command = [
         sys.executable,
         "-m",
-        "testing.witness",
+        "testing.independent",
         "--kedge",
         KEDGE,
         "--out",

@@ -24,7 +24,7 @@ from .story import Story
 
 def parse(words: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(
-        prog="python3 -m testing.witness.answers", description=__doc__
+        prog="python3 -m testing.independent.answers", description=__doc__
     )
     add = parser.add_argument
     add("--kedge", type=Path, default=ROOT / "target/debug/kedge")

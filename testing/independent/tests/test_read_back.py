@@ -6,9 +6,9 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from testing.witness.cluster import Stuck
-from testing.witness.load import CUT_OFF, demand
-from testing.witness.record import NO_ANSWER, Call, Record
+from testing.independent.cluster import Stuck
+from testing.independent.load import CUT_OFF, demand
+from testing.independent.record import NO_ANSWER, Call, Record
 
 
 def read_back(status, message, has_stalled):

@@ -3,9 +3,9 @@
 import subprocess
 import sys
 
-from testing.witness.cluster import ROOT
-from testing.witness.host import SETTINGS
-from testing.witness.power import drop_unsynced
+from testing.independent.cluster import ROOT
+from testing.independent.host import SETTINGS
+from testing.independent.power import drop_unsynced
 
 WRITER = """
 import os

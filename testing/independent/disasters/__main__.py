@@ -21,7 +21,7 @@ RATE = 80
 
 def main() -> int:
     parser = argparse.ArgumentParser(
-        prog="python3 -m testing.witness.disasters", description=__doc__
+        prog="python3 -m testing.independent.disasters", description=__doc__
     )
     parser.add_argument("--kedge", type=Path, default=ROOT / "target/release/kedge")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))

@@ -7,9 +7,9 @@ from dataclasses import replace
 
 import pytest
 
-from testing.witness.answers.__main__ import parse, run
-from testing.witness.answers.judge import PROMISES, judge
-from testing.witness.answers.story import (
+from testing.independent.answers.__main__ import parse, run
+from testing.independent.answers.judge import PROMISES, judge
+from testing.independent.answers.story import (
     OK,
     SHELF,
     UNKNOWN,
@@ -19,7 +19,7 @@ from testing.witness.answers.story import (
     Write,
     digest,
 )
-from testing.witness.cluster import ROOT
+from testing.independent.cluster import ROOT
 
 KEDGE = os.environ.get("KEDGE_BINARY", str(ROOT / "target/debug/kedge"))
 CERT, TOKEN, KEY = "shelf/a/g/certificate", "shelf/b/g/token", "shelf/z/g/key"

@@ -1,1 +1,0 @@
-"""An independent check of Kedge's promises, from the client's side. docs/evidence/witness.md is the manual."""
