@@ -5,6 +5,7 @@ mod clients;
 mod endings;
 mod identity;
 mod later;
+mod mappings;
 mod moment;
 mod named;
 mod pattern;
@@ -23,6 +24,7 @@ use std::{
 pub use apps::Apps;
 pub use clients::{ClientId, Expiry, RevokedClients, Scope};
 pub use identity::{Chain, ClientUri};
+pub use mappings::Mappings;
 pub use moment::Moment;
 pub use named::{Anchors, CaName, Named, Tokens, check_anchors, uri_prefix};
 pub use pattern::{bind_uri, split_uri};
@@ -115,7 +117,7 @@ pub enum UriScheme {
     /// `kedge://APP/INSTANCE/ACCESS`: see [`Access`].
     Native,
     /// The first mapping that matches decides, and the whole URI is the instance's name.
-    Mapped(Vec<UriMapping>),
+    Mapped(Mappings),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

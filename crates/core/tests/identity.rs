@@ -29,7 +29,7 @@ fn policy() -> Policy {
 }
 
 fn remap(policy: &mut Policy, mapping: UriMapping) {
-    let ca = ClientCa::new(Vec::new(), UriScheme::Mapped(vec![mapping]));
+    let ca = ClientCa::new(Vec::new(), UriScheme::Mapped(vec![mapping].into()));
     policy.apply(PolicyChange::AddClientCa(ca));
 }
 
@@ -58,10 +58,13 @@ fn a_native_uri_has_exactly_three_parts() {
 
 #[test]
 fn the_first_mapping_that_matches_whole_segments_decides() {
-    let scheme = UriScheme::Mapped(vec![
-        mapping("spiffe://corp/ns/ops/sa/rotator", Some("pay"), true),
-        mapping("spiffe://corp/ns/{app}/sa/*", None, false),
-    ]);
+    let scheme = UriScheme::Mapped(
+        vec![
+            mapping("spiffe://corp/ns/ops/sa/rotator", Some("pay"), true),
+            mapping("spiffe://corp/ns/{app}/sa/*", None, false),
+        ]
+        .into(),
+    );
     let cases = [
         ("spiffe://corp/ns/ops/sa/rotator", Some(("pay", true))),
         ("spiffe://corp/ns/ops/sa/rotator2", Some(("ops", false))),

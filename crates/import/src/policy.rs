@@ -98,7 +98,7 @@ impl PolicyFile {
                 return None;
             };
             let id = (ca.named.as_ref()).map_or(hash.to_string(), |it| it.name.to_string());
-            let mappings = texts(mappings);
+            let mappings = texts(mappings.iter());
             Some((unplaced(id), CaEntry { mappings }))
         });
         Self {

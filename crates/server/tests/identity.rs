@@ -76,7 +76,7 @@ fn bundle(name: &str, pem: &str) -> ClientCa {
 }
 
 fn plain(root: &Issuer, app: &str) -> ClientCa {
-    ClientCa::new(root.der().to_vec(), UriScheme::Mapped(to(app)))
+    ClientCa::new(root.der().to_vec(), UriScheme::Mapped(to(app).into()))
 }
 
 fn policy(cas: impl IntoIterator<Item = ClientCa>) -> Policy {

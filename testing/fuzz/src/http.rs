@@ -152,12 +152,15 @@ pub fn client_uri(input: &[u8]) {
             format!("kedge://{}/{}/{}", it.app, it.instance, it.access())
         );
     }
-    let scheme = UriScheme::Mapped(vec![UriMapping {
-        pattern: pattern.into(),
-        app: None,
-        may_write: false,
-        role: None,
-    }]);
+    let scheme = UriScheme::Mapped(
+        vec![UriMapping {
+            pattern: pattern.into(),
+            app: None,
+            may_write: false,
+            role: None,
+        }]
+        .into(),
+    );
     if let Some(it) = caller(scheme) {
         assert!(it.instance == uri && !it.may_write);
         assert!(uri.split('/').any(|segment| segment == it.app.as_str()));

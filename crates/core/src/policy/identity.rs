@@ -3,15 +3,15 @@
 
 use std::{
     borrow::Cow,
-    sync::{Arc, OnceLock},
+    sync::{Arc, LazyLock, OnceLock},
 };
 
 use rustls_pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Access, Caller, ClientCa, ClientId, Policy, Scope, Tokens, UriMapping, UriScheme,
-    pattern::{matches, overlap, segments, split_uri},
+    Access, Caller, ClientCa, ClientId, Mappings, Policy, Scope, Tokens, UriMapping, UriScheme,
+    pattern::{overlap, segments, split_uri},
 };
 use crate::{
     error::{Code, Error, Reason},
@@ -273,10 +273,11 @@ impl UriMapping {
 }
 
 impl UriScheme {
-    pub fn mappings(&self) -> &[UriMapping] {
+    pub fn mappings(&self) -> &Mappings {
+        static NONE: LazyLock<Mappings> = LazyLock::new(Mappings::default);
         match self {
             Self::Mapped(mappings) => mappings,
-            Self::Native => &[],
+            Self::Native => &NONE,
         }
     }
 
@@ -286,9 +287,7 @@ impl UriScheme {
         let Self::Mapped(mappings) = self else {
             return native;
         };
-        let mapping = mappings
-            .iter()
-            .find(|mapping| matches(&mapping.pattern, uri))?;
+        let mapping = mappings.first_match(uri)?;
         let named = segments(&mapping.pattern, uri).find(|(pattern, _)| *pattern == "{app}");
         let app = named.map_or(mapping.app.clone(), |(_, app)| app.parse().ok())?;
         // No mapping frees a certificate from the role that it names.

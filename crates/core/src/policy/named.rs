@@ -80,7 +80,7 @@ impl ClientCa {
     pub fn named(named: Named, mappings: Vec<UriMapping>) -> Self {
         let meaning = (named.tokens.as_ref()).map(|it| (&it.issuer, &it.audience, &it.claims));
         let id = wire::encode(&("kedge named CA", &named.name, meaning));
-        let mut ca = Self::new(id, UriScheme::Mapped(mappings));
+        let mut ca = Self::new(id, UriScheme::Mapped(mappings.into()));
         ca.named = Some(named.into());
         ca
     }

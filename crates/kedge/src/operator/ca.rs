@@ -108,7 +108,7 @@ impl Command {
                         let der = read_ca(&certificate).with_context(|| {
                             format!("cannot use {} as a CA", certificate.display())
                         })?;
-                        ClientCa::new(der, UriScheme::Mapped(mappings))
+                        ClientCa::new(der, UriScheme::Mapped(mappings.into()))
                     }
                 };
                 let listed = policy.client_cas.get(&Hash::of_bytes(&ca.der));

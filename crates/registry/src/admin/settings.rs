@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt};
 use bytes::Bytes;
 use kedge_core::{
     ids::{AppName, Hash},
-    policy::{Quota, Rates, Role, RoleName, UriMapping},
+    policy::{Mappings, Quota, Rates, Role, RoleName},
     wire,
 };
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limit};
@@ -33,7 +33,7 @@ pub enum Setting {
     Share(AppName, AppName, BTreeSet<String>),
     LeasedDecrypts(AppName, BTreeSet<String>),
     /// Of a trusted CA. Its keys stay, so its keeper may replace them meanwhile.
-    Mappings(Hash, Vec<UriMapping>),
+    Mappings(Hash, Mappings),
     LeasedDerives(AppName, bool),
 }
 

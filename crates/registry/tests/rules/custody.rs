@@ -214,7 +214,8 @@ fn a_root_is_made_by_and_for_the_replicas_that_have_a_slot() {
     world.must_refuse(order(RootChange::Retire(1)), "has been replaced");
 
     // Mappings don't make the first CA someone else's.
-    let mapped = |der| Action::AddClientCa(ClientCa::new(der, UriScheme::Mapped(Vec::new())));
+    let mapped =
+        |der| Action::AddClientCa(ClientCa::new(der, UriScheme::Mapped(Default::default())));
     world.must(mapped(world.keys.trust.client_ca.clone()));
     world.must(mapped(vec![9]));
     world.must(order(RootChange::Order));

@@ -206,7 +206,7 @@ fn a_full_list_refuses_only_growth() {
         world.must(ca(number, UriScheme::Native));
     }
     world.must_refuse(ca(64, UriScheme::Native), "already 64");
-    world.must(ca(1, UriScheme::Mapped(Vec::new())));
+    world.must(ca(1, UriScheme::Mapped(Default::default())));
 
     world.must(create(&["ops", "web"]));
     let share = |with: &str, count| {

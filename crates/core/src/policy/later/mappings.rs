@@ -2,13 +2,12 @@
 //!
 //! The first match decides, and no mapping denies. So what can't be kept exactly is left out.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use crate::{
     ids::Hash,
     policy::{
-        ClientCa, Moment, Policy, PolicyChange, Standing, Subject, UriMapping, UriScheme,
-        pattern::{covers, overlap},
+        ClientCa, Mappings, Moment, Policy, PolicyChange, Standing, Subject, UriMapping, UriScheme,
     },
 };
 
@@ -23,7 +22,7 @@ impl Policy {
             let kept = common(own.uris.mappings(), theirs.uris.mappings());
             if kept.is_empty() {
                 barred.push(*hash);
-            } else if kept != own.uris.mappings() {
+            } else if kept != *own.uris.mappings() {
                 taken.push(format!("what the mappings of client CA {hash} have lost"));
                 Arc::make_mut(own).uris = UriScheme::Mapped(kept);
             }
@@ -54,48 +53,50 @@ impl Policy {
         let has_its_roots =
             |own: &&Arc<ClientCa>| theirs.roots().all(|root| own.roots().any(|it| it == root));
         let own = self.client_cas.get(hash).filter(has_its_roots);
-        let own = own.map_or(&[][..], |it| it.uris.mappings());
-        let mut passed_over = (theirs.uris.mappings().iter()).filter(|it| !it.is_hidden_by(own));
+        let is_hidden = |it: &UriMapping| {
+            own.is_some_and(|own| own.uris.mappings().first_match(&it.pattern).is_some())
+        };
+        let mut passed_over = (theirs.uris.mappings().iter()).filter(|it| !is_hidden(it));
         let others = (self.client_cas.iter()).filter(|it| it.0 != hash && it.1.tokens().is_none());
-        let others = Vec::from_iter(others.flat_map(|it| it.1.uris.mappings()));
+        let others = Vec::from_iter(others.map(|it| it.1.uris.mappings()));
         theirs.tokens().is_none()
             && passed_over.any(|own| {
-                others
-                    .iter()
-                    .any(|it| overlap(&it.pattern, &own.pattern) && !it.gives_no_more_than(own))
+                others.iter().any(|list| {
+                    let mut overlapping = list.overlapping(&own.pattern).into_iter();
+                    overlapping.any(|at| !list[at].gives_no_more_than(own))
+                })
             })
     }
 }
 
-fn common(own: &[UriMapping], theirs: &[UriMapping]) -> Vec<UriMapping> {
-    let mut kept = Vec::new();
+fn common(own: &Mappings, theirs: &Mappings) -> Mappings {
+    let both = Mappings::from_iter(own.iter().chain(theirs.iter()).cloned());
+    let (mut kept, mut patterns) = (Vec::new(), BTreeSet::new());
     // A wide mapping may be fit only after the other list's exceptions to it.
-    for mapping in own.iter().chain(theirs).chain(own) {
-        if !mapping.is_hidden_by(&kept)
-            && mapping.is_within(own, &kept)
-            && mapping.is_within(theirs, &kept)
+    for mapping in both.iter().chain(own.iter()) {
+        let is_hidden = |it: &UriMapping| {
+            (both.covering(&it.pattern)).any(|at| patterns.contains(&both[at].pattern))
+        };
+        if !is_hidden(mapping)
+            && mapping.is_within(own, is_hidden)
+            && mapping.is_within(theirs, is_hidden)
         {
             kept.push(mapping.clone());
+            patterns.insert(&mapping.pattern);
         }
     }
-    kept
+    kept.into()
 }
 
 impl UriMapping {
-    fn is_hidden_by(&self, earlier: &[Self]) -> bool {
-        earlier.iter().any(|it| covers(&it.pattern, &self.pattern))
-    }
-
-    /// † Whether `list` gives as much to each client that this would match after `earlier`.
-    fn is_within(&self, list: &[Self], earlier: &[Self]) -> bool {
-        let Some(last) = list
-            .iter()
-            .position(|it| covers(&it.pattern, &self.pattern))
-        else {
+    /// † Whether `list` gives as much to each client that this would match, after those that hide others.
+    fn is_within(&self, list: &Mappings, is_hidden: impl Fn(&Self) -> bool) -> bool {
+        let Some(last) = list.covering(&self.pattern).min() else {
             return false;
         };
-        let mut deciding = (list[..=last].iter())
-            .filter(|it| overlap(&it.pattern, &self.pattern) && !it.is_hidden_by(earlier));
+        let overlapping = list.overlapping(&self.pattern).into_iter();
+        let earlier = overlapping.take_while(|&at| at <= last).map(|at| &list[at]);
+        let mut deciding = earlier.filter(|it| !is_hidden(it));
         deciding.all(|it| self.gives_no_more_than(it))
     }
 
@@ -126,7 +127,45 @@ impl UriMapping {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{format::Format, policy::Access, trust::TrustRoot};
+    use crate::{
+        format::Format,
+        policy::{
+            Access,
+            mappings::tests::list,
+            pattern::{matches, overlap},
+        },
+        trust::TrustRoot,
+    };
+
+    fn common_by_scans(own: &[UriMapping], theirs: &[UriMapping]) -> Vec<UriMapping> {
+        let mut kept = Vec::<UriMapping>::new();
+        for new in own.iter().chain(theirs).chain(own) {
+            let is_hidden =
+                |it: &UriMapping| kept.iter().any(|by| matches(&by.pattern, &it.pattern));
+            let is_within = |list: &[UriMapping]| {
+                let last = list
+                    .iter()
+                    .position(|it| matches(&it.pattern, &new.pattern));
+                last.is_some_and(|last| {
+                    (list[..=last].iter())
+                        .filter(|it| overlap(&it.pattern, &new.pattern) && !is_hidden(it))
+                        .all(|it| new.gives_no_more_than(it))
+                })
+            };
+            if !is_hidden(new) && is_within(own) && is_within(theirs) {
+                kept.push(new.clone());
+            }
+        }
+        kept
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn the_index_keeps_what_scans_do(own in list(), theirs in list()) {
+            let kept = common_by_scans(&own, &theirs);
+            assert_eq!(common(&own.into(), &theirs.into())[..], kept);
+        }
+    }
 
     fn mapping(pattern: &str, app: &str, access: &str) -> UriMapping {
         let access: Access = access.parse().unwrap();
@@ -141,7 +180,10 @@ mod tests {
     fn policy(cas: &[(&str, &[UriMapping])]) -> Policy {
         let mut policy = Policy::first(&TrustRoot::empty(Format::NEWEST));
         for (der, list) in cas {
-            let ca = ClientCa::new(der.as_bytes().into(), UriScheme::Mapped(list.to_vec()));
+            let ca = ClientCa::new(
+                der.as_bytes().into(),
+                UriScheme::Mapped(list.to_vec().into()),
+            );
             policy.apply(PolicyChange::AddClientCa(ca));
         }
         policy
@@ -165,16 +207,16 @@ mod tests {
         ] {
             all.extend(["read", "write", "role=r"].map(|it| mapping(pattern, app, it)));
         }
-        let lists = Vec::from_iter(
+        let lists = Vec::from_iter(all.iter().flat_map(|one| {
             all.iter()
-                .flat_map(|one| all.iter().map(|it| [one.clone(), it.clone()])),
-        );
+                .map(|it| Mappings::from(vec![one.clone(), it.clone()]))
+        }));
         for (own, theirs) in lists
             .iter()
             .flat_map(|own| lists.iter().map(move |it| (own, it)))
         {
             let [kept, own, theirs] =
-                [common(own, theirs), own.into(), theirs.into()].map(UriScheme::Mapped);
+                [common(own, theirs), own.clone(), theirs.clone()].map(UriScheme::Mapped);
             for uri in ["x://a/a", "x://a/b", "x://b/a", "x://b/b"] {
                 let Some((app, access)) = kept.grant(uri) else {
                     assert!(own != theirs || own.grant(uri).is_none());

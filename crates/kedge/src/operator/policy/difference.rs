@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use kedge_core::{
     clock::{parse_seconds, spell_seconds},
     ids::AppName,
-    policy::{App, Grant, LeastWait, Policy, Quota, Rates, Right, Role, UriScheme},
+    policy::{App, Grant, LeastWait, Mappings, Policy, Quota, Rates, Right, Role, UriScheme},
     revise::{KEPT_BY_PUT, MAX_KEPT},
     view::View,
 };
@@ -273,6 +273,7 @@ impl Difference {
             }
             anyhow::Ok(mapping)
         })?;
+        let mappings = Mappings::from(mappings);
         if mappings.is_empty() {
             return Err(Mistake::new(
                 id,

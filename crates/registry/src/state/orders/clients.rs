@@ -5,7 +5,7 @@ use kedge_core::{
     format::Format,
     ids::Hash,
     policy::{
-        ClientCa, ClientId, Moment, Named, PolicyChange, Standing, Subject, UriMapping, UriScheme,
+        ClientCa, ClientId, Mappings, Moment, Named, PolicyChange, Standing, Subject, UriScheme,
     },
 };
 
@@ -76,21 +76,21 @@ impl Planner<'_> {
         let is_preview = self.is_preview;
         for (id, other) in policy.client_cas.iter().filter(|_| is_preview) {
             let [before, after] = [now, Some(new)].map(|ca| {
-                ca.filter(|it| shadows(it, other))
-                    .map_or(&[][..], |it| it.uris.mappings())
+                let ca = ca.filter(|it| shadows(it, other));
+                ca.map_or_else(Mappings::default, |it| it.uris.mappings().clone())
             });
-            let has_same_roots = now.is_some_and(|it| it.roots().eq(new.roots()));
-            for theirs in other.uris.mappings() {
-                let differs = |own: &UriMapping, from: &[UriMapping]| {
-                    own.overrides(theirs) && !(has_same_roots && from.contains(own))
-                };
-                self.takes_away(after.iter().filter(|it| differs(it, before)).map(|own| {
+            let [lost, gained] = match now.is_some_and(|it| it.roots().eq(new.roots())) {
+                true => [before.without(&after), after.without(&before)],
+                false => [before, after],
+            };
+            self.takes_away(other.uris.mappings().iter().flat_map(|theirs| {
+                let first = gained.overriding(theirs).map(move |(_, own)| {
                     format!("the mapping {theirs}, where {own} of CA {hash:.16} may match first")
-                }));
-                self.takes_away(before.iter().filter(|it| differs(it, after)).map(|own| {
+                });
+                first.chain(lost.overriding(theirs).map(move |(_, own)| {
                     format!("the mapping {own}, where {theirs} of CA {id:.16} may match instead")
-                }));
-            }
+                }))
+            }));
         }
     }
 
@@ -98,7 +98,7 @@ impl Planner<'_> {
     fn note_revoked_roots(&mut self, new: &ClientCa) {
         let (policy, is_preview) = (self.policy, self.is_preview);
         let had = (policy.client_cas.get(&Hash::of_bytes(&new.der)))
-            .map_or(&[][..], |it| it.uris.mappings());
+            .map_or_else(Mappings::default, |it| it.uris.mappings().clone());
         for (id, _) in (policy.revoked_cas.iter()).filter(|it| is_preview && shadows(new, it.1)) {
             let gained = new.uris.mappings().iter().filter(|it| !had.contains(it));
             self.takes_away(gained.map(|it| {
@@ -168,9 +168,9 @@ impl Planner<'_> {
         steps
     }
 
-    pub(super) fn set_mappings(&mut self, hash: Hash, mappings: &[UriMapping]) -> Planned {
+    pub(super) fn set_mappings(&mut self, hash: Hash, mappings: &Mappings) -> Planned {
         let now = self.policy.client_cas.get(&hash);
-        let uris = UriScheme::Mapped(mappings.into());
+        let uris = UriScheme::Mapped(mappings.clone());
         self.about(format!("ca {hash}"));
         self.replaces(now.map(|it| &it.uris), &uris);
         let now = (now.filter(|it| it.uris != UriScheme::Native)).ok_or_else(|| {
@@ -178,7 +178,7 @@ impl Planner<'_> {
         })?;
         let mut new = ClientCa::clone(now);
         new.uris = uris;
-        self.takes_away(losses(now, &new));
+        self.takes_away([now].into_iter().flat_map(|now| losses(now, &new)));
         self.note_shadows(&new);
         self.note_revoked_roots(&new);
         Ok(vec![Step::Set(PolicyChange::AddClientCa(new))])
@@ -204,20 +204,11 @@ impl Planner<'_> {
     }
 }
 
-fn losses(now: &ClientCa, new: &ClientCa) -> Vec<String> {
-    let mut lost = Vec::new();
+/// Only a preview needs them, and two lists can have more than it shows.
+fn losses<'a>(now: &'a ClientCa, new: &'a ClientCa) -> impl Iterator<Item = String> {
+    let (mut lost, mut lists) = (Vec::new(), None);
     if let (UriScheme::Mapped(old), UriScheme::Mapped(kept)) = (&now.uris, &new.uris) {
-        let gone = old.iter().filter(|it| !kept.contains(it));
-        lost.extend(gone.map(|it| format!("the mapping {it}")));
-        for mapping in old.iter().filter(|it| kept.contains(it)) {
-            let [were_first, are_first] =
-                [old, kept].map(|all| all.split(|it| it == mapping).next().unwrap_or_default());
-            let shadows = |it: &&UriMapping| !were_first.contains(it) && it.overrides(mapping);
-            let first = are_first.iter().filter(shadows);
-            lost.extend(
-                first.map(|it| format!("the mapping {mapping}, where {it} would match first")),
-            );
-        }
+        lists = Some((old, kept));
     } else if now.uris != new.uris {
         lost.push(format!("the mapping {}", now.uris));
     }
@@ -230,5 +221,60 @@ fn losses(now: &ClientCa, new: &ClientCa) -> Vec<String> {
     let former = keeper(now).filter(|_| keeper(now) != keeper(new));
     lost.extend(former.map(|it| format!("the keeper {it}")));
     lost.extend((now.renews() && !new.renews()).then(|| "every renewed certificate".into()));
-    lost
+    (lists
+        .into_iter()
+        .flat_map(|(old, new)| lost_mappings(old, new)))
+    .chain(lost)
+}
+
+fn lost_mappings<'a>(old: &'a Mappings, new: &'a Mappings) -> impl Iterator<Item = String> {
+    let gone = old.iter().filter(|it| !new.contains(it));
+    let was_at = Vec::from_iter(new.iter().map(|it| old.position(it)));
+    let overtaken = old.iter().flat_map(move |mapping| {
+        let places = old.position(mapping).zip(new.position(mapping));
+        let first = places.into_iter().flat_map(|(was, is)| {
+            let was_at = &was_at;
+            let overriding = new.overriding(mapping);
+            overriding.filter(move |&(at, _)| at < is && was_at[at].is_none_or(|it| it >= was))
+        });
+        Vec::from_iter(
+            first.map(|(_, it)| format!("the mapping {mapping}, where {it} would match first")),
+        )
+    });
+    gone.map(|it| format!("the mapping {it}")).chain(overtaken)
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_core::policy::UriMapping;
+    use proptest::{collection::vec, prelude::*, sample::select};
+
+    use super::*;
+
+    fn list() -> impl Strategy<Value = Vec<UriMapping>> {
+        let segments = vec(select(&["a", "b", "*", "{app}"][..]), 2);
+        let mapping = (segments, any::<bool>()).prop_map(|(segments, may_write)| UriMapping {
+            pattern: segments.join("/"),
+            app: None,
+            may_write,
+            role: None,
+        });
+        vec(mapping, 0..30)
+    }
+
+    proptest! {
+        #[test]
+        fn the_index_finds_the_losses_that_scans_do(old in list(), new in list()) {
+            let gone = old.iter().filter(|it| !new.contains(it));
+            let mut lost = Vec::from_iter(gone.map(|it| format!("the mapping {it}")));
+            for mapping in old.iter().filter(|it| new.contains(it)) {
+                let [were_first, are_first] =
+                    [&old, &new].map(|all| all.split(|it| it == mapping).next().unwrap());
+                for it in are_first.iter().filter(|it| !were_first.contains(it) && it.overrides(mapping)) {
+                    lost.push(format!("the mapping {mapping}, where {it} would match first"));
+                }
+            }
+            prop_assert_eq!(Vec::from_iter(lost_mappings(&old.into(), &new.into())), lost);
+        }
+    }
 }

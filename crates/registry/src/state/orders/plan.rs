@@ -11,6 +11,9 @@ use super::signed::SignedOrder;
 pub(super) use super::steps::{Plan, Refusal, Step};
 use crate::{admin::Outlook, state::State};
 
+/// That a preview names. Each of one CA's mappings can override each of another's.
+const MAX_LOSSES: usize = 50_000;
+
 /// What each family's function returns. It describes the order before it checks it, since a stale
 /// proposal is refused as stale, whatever else is wrong with it.
 pub(super) type Planned = Result<Vec<Step>, Refusal>;
@@ -55,8 +58,12 @@ impl<'a> Planner<'a> {
     }
 
     pub fn takes_away(&mut self, lost: impl IntoIterator<Item = String>) {
-        if self.is_preview {
-            self.plan.outlook.takes_away.extend(lost);
+        let lines = &mut self.plan.outlook.takes_away;
+        if self.is_preview && lines.len() <= MAX_LOSSES {
+            lines.extend(lost.into_iter().take(MAX_LOSSES + 1 - lines.len()));
+            if let Some(last) = lines.get_mut(MAX_LOSSES) {
+                *last = "more than these 50,000 things: make this change in smaller steps to see them all".into();
+            }
         }
     }
 

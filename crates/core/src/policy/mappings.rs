@@ -1,0 +1,232 @@
+//! A CA's mappings, and an index of their patterns, so that a look-up among 20,000 costs little more than among ten.
+//!
+//! The index is their places, sorted by pattern. Patterns that begin with the same segments are then neighbours,
+//! so a search narrows a range for each segment, as it would descend a tree. It only finds candidates:
+//! [`pattern`](super::pattern) decides.
+
+use std::{
+    ops::Deref,
+    sync::{Arc, OnceLock},
+};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::{SmallVec, smallvec};
+
+use super::{
+    Shared, UriMapping,
+    identity::Aside,
+    pattern::{covers, overlap},
+    shared::digesting_for,
+};
+use crate::format::Format;
+
+/// Encoded like a list. Cheap to clone.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Mappings {
+    list: Shared<Vec<UriMapping>>,
+    by_pattern: Aside<Arc<OnceLock<Vec<u32>>>>,
+}
+
+/// What an open segment stands for in the text that is looked up.
+#[derive(Clone, Copy, PartialEq)]
+enum Open {
+    Itself,
+    Any,
+}
+
+impl Mappings {
+    /// The one that decides for this URI.
+    pub fn first_match(&self, uri: &str) -> Option<&UriMapping> {
+        self.covering(uri).min().map(|at| &self[at])
+    }
+
+    /// For each pattern that matches all that `narrow` does, its first place. They come in no order.
+    pub(super) fn covering(&self, narrow: &str) -> impl Iterator<Item = usize> {
+        let first = (self.search(narrow, Open::Itself)).map(|same| same[0] as usize);
+        first.filter(move |&at| covers(&self[at].pattern, narrow))
+    }
+
+    /// The places of those that could match one URI with `pattern`, in order.
+    pub(super) fn overlapping(&self, pattern: &str) -> Vec<usize> {
+        let found = (self.search(pattern, Open::Any))
+            .filter(|same| overlap(&self[same[0] as usize].pattern, pattern));
+        let mut places = Vec::from_iter(found.flatten().map(|&at| at as usize));
+        places.sort_unstable();
+        places
+    }
+
+    /// Those that [override](UriMapping::overrides) `later`, in order and with their places.
+    pub fn overriding(&self, later: &UriMapping) -> impl Iterator<Item = (usize, &UriMapping)> {
+        let overlapping = self.overlapping(&later.pattern).into_iter();
+        (overlapping.map(|at| (at, &self[at]))).filter(|it| it.1.overrides(later))
+    }
+
+    /// Its first place.
+    pub fn position(&self, mapping: &UriMapping) -> Option<usize> {
+        let same = self.with_pattern(&mapping.pattern).iter();
+        same.map(|&at| at as usize).find(|&at| self[at] == *mapping)
+    }
+
+    pub fn contains(&self, mapping: &UriMapping) -> bool {
+        self.position(mapping).is_some()
+    }
+
+    /// Those that `other` lacks, in order.
+    pub fn without(&self, other: &Self) -> Self {
+        let own = self.iter().filter(|it| !other.contains(it));
+        own.cloned().collect()
+    }
+
+    /// Their places, in order.
+    fn with_pattern(&self, pattern: &str) -> &[u32] {
+        equal_range(self.by_pattern(), pattern, |at| self.pattern(at))
+    }
+
+    /// For each pattern whose segments fit those of `text`, its places in order.
+    fn search<'a>(&'a self, text: &str, open: Open) -> impl Iterator<Item = &'a [u32]> {
+        // The patterns of each range begin with the same bytes, which fit all of `text` but the rest.
+        let mut ranges: SmallVec<[_; 8]> = smallvec![(self.by_pattern(), 0, Some(text))];
+        std::iter::from_fn(move || {
+            loop {
+                let (mut range, same_bytes, rest) = ranges.pop()?;
+                let Some(rest) = rest else { return Some(range) };
+                let (own, head_at) = (head(rest), |at| head(&self.pattern(at)[same_bytes..]));
+                let rest = own.ends_with('/').then(|| &rest[own.len()..]);
+                let wild = rest.map_or(["*", "{app}"], |_| ["*/", "{app}/"]);
+                if open == Open::Any && wild.contains(&own) {
+                    while let Some(head) = range.first().map(|&at| head_at(at)) {
+                        let same = range.partition_point(|&at| head_at(at) == head);
+                        if head.ends_with('/') == rest.is_some() {
+                            ranges.push((&range[..same], same_bytes + head.len(), rest));
+                        }
+                        range = &range[same..];
+                    }
+                    continue;
+                }
+                for head in wild
+                    .into_iter()
+                    .chain((!wild.contains(&own)).then_some(own))
+                {
+                    let same = equal_range(range, head, head_at);
+                    if !same.is_empty() {
+                        ranges.push((same, same_bytes + head.len(), rest));
+                    }
+                }
+            }
+        })
+    }
+
+    fn by_pattern(&self) -> &[u32] {
+        self.by_pattern.0.get_or_init(|| {
+            let mut places = Vec::from_iter(0..self.len() as u32);
+            places.sort_by_key(|&at| self.pattern(at));
+            places
+        })
+    }
+
+    fn pattern(&self, at: u32) -> &str {
+        &self[at as usize].pattern
+    }
+}
+
+/// The first segment, with its slash if it is not the last. Texts that are in order have their heads in order.
+fn head(text: &str) -> &str {
+    let slash = text.bytes().position(|byte| byte == b'/');
+    slash.map_or(text, |at| &text[..=at])
+}
+
+fn equal_range<'a, 'k>(sorted: &'a [u32], key: &str, key_of: impl Fn(u32) -> &'k str) -> &'a [u32] {
+    // Most often all of them have one scheme, and one host.
+    if let [first, .., last] = *sorted
+        && key_of(first) == key_of(last)
+    {
+        return if key_of(first) == key { sorted } else { &[] };
+    }
+    let from = &sorted[sorted.partition_point(|&at| key_of(at) < key)..];
+    match from.first().is_some_and(|&at| key_of(at) == key) {
+        true => &from[..from.partition_point(|&at| key_of(at) == key)],
+        false => &[],
+    }
+}
+
+impl Deref for Mappings {
+    type Target = [UriMapping];
+
+    fn deref(&self) -> &[UriMapping] {
+        &self.list
+    }
+}
+
+impl From<Vec<UriMapping>> for Mappings {
+    fn from(list: Vec<UriMapping>) -> Self {
+        let (list, by_pattern) = (list.into(), Aside::default());
+        Self { list, by_pattern }
+    }
+}
+
+impl FromIterator<UriMapping> for Mappings {
+    fn from_iter<I: IntoIterator<Item = UriMapping>>(all: I) -> Self {
+        Vec::from_iter(all).into()
+    }
+}
+
+impl Serialize for Mappings {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        // Before format 7, every seal hashes them again.
+        match digesting_for() >= Some(Format::V7) {
+            true => self.list.serialize(serializer),
+            false => self[..].serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Mappings {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Vec::deserialize(deserializer).map(Self::from)
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use proptest::{collection::vec, prelude::*, sample::select};
+
+    use super::*;
+    use crate::policy::pattern::matches;
+
+    /// Some sort before a slash and some after, and some begin with another.
+    const SEGMENTS: [&str; 10] = ["a", "a", "a-", "ab", "B", "", "*", "*", "*a", "{app}"];
+
+    fn text() -> impl Strategy<Value = String> {
+        vec(select(&SEGMENTS[..]), 1..5).prop_map(|it| it.join("/"))
+    }
+
+    pub fn list() -> impl Strategy<Value = Vec<UriMapping>> {
+        let app = select(&["a", "ab"][..]).prop_map(|it| it.parse().ok());
+        let mapping = (text(), app, any::<bool>()).prop_map(|(pattern, app, may_write)| {
+            let role = None;
+            UriMapping {
+                pattern,
+                app,
+                may_write,
+                role,
+            }
+        });
+        vec(mapping, 0..60)
+    }
+
+    proptest! {
+        #[test]
+        fn the_index_finds_what_a_scan_does(list in list(), other in list(), uris in vec(text(), 50)) {
+            let index = Mappings::from(list.clone());
+            for text in uris.iter().chain(list.iter().map(|it| &it.pattern)) {
+                let first = list.iter().find(|it| matches(&it.pattern, text));
+                prop_assert_eq!(index.first_match(text), first);
+                let overlapping = (0..list.len()).filter(|&at| overlap(&list[at].pattern, text));
+                prop_assert_eq!(index.overlapping(text), Vec::from_iter(overlapping));
+            }
+            for mapping in list.iter().chain(&other) {
+                prop_assert_eq!(index.position(mapping), list.iter().position(|it| it == mapping));
+            }
+        }
+    }
+}
