@@ -60,11 +60,15 @@ impl Presented {
 
 /// Whom each listed CA would make of `uri`: at least one.
 pub fn callers(policy: &Policy, uri: &str) -> Result<Vec<Caller>> {
+    Ok(each_caller(policy, uri)?.collect())
+}
+
+fn each_caller(policy: &Policy, uri: &str) -> Result<impl Iterator<Item = Caller>> {
     let uri = ClientUri::parse(uri).map_err(anyhow::Error::msg)?;
     let exists = |caller: &Caller| policy.apps.contains_key(&caller.app);
-    let callers = Vec::from_iter(policy.callers_with(uri).filter(exists));
+    let mut callers = policy.callers_with(uri).filter(exists).peekable();
     ensure!(
-        !callers.is_empty(),
+        callers.peek().is_some(),
         "no CA's mapping matches it and gives an app, so no client has it; slashes and capitals \
          count, `kedge ca list` shows the mappings, and --certificate reads a URI from its file"
     );
@@ -76,8 +80,7 @@ pub fn to_revoke(view: &View, app: &AppName, given: &str) -> Result<String> {
     if !given.contains("://") {
         return check_instance(given).map(|()| given.into());
     }
-    callers(&view.policy, given)?;
-    Ok(to_restore(app, given))
+    each_caller(&view.policy, given).map(|_| to_restore(app, given))
 }
 
 /// Whatever was revoked can be restored, even if no client can have that name any more.
