@@ -21,7 +21,7 @@ use std::{
     sync::Arc,
 };
 
-pub use apps::Apps;
+pub use apps::{Apps, Share};
 pub use clients::{ClientId, Expiry, RevokedClients, Scope};
 pub use identity::{Chain, ClientUri};
 pub use mappings::Mappings;

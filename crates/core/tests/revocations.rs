@@ -246,7 +246,10 @@ fn apps_are_sealed_as_one_map_at_format_2_and_alike_in_any_order_at_format_3() {
     assert!(
         map.keys().eq(apps.iter().map(|it| it.0)) && map.keys().all(|it| apps.contains_key(it))
     );
-    assert!(apps.after(map.keys().nth(299)).eq(map.iter().skip(300)));
+    assert!(
+        apps.after(map.keys().nth(299), usize::MAX)
+            .eq(map.iter().skip(300))
+    );
     assert_eq!(wire::encode(apps), wire::encode(&map));
     assert_eq!(
         digest(Format::V2, "view", apps),

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     format::Format,
-    ids::{AppName, Hash},
+    ids::{AppId, AppName, Hash},
     wire,
 };
 
@@ -31,11 +31,19 @@ pub struct Apps {
     leaves: Shared<Vec<Leaf>>,
     /// What format 2 seals: the digest of that map.
     whole: Aside<Arc<OnceLock<Hash>>>,
+    /// By the first byte of the id, so that a new app copies few.
+    names: Aside<Arc<BTreeMap<u8, Arc<Names>>>>,
 }
+
+/// The owner, and the app that may read.
+pub type Share = (AppName, AppName);
+type Names = BTreeMap<AppId, AppName>;
+type ByHash = FxHashMap<AppName, Arc<App>>;
+type Entries = BTreeMap<AppName, Arc<App>>;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 struct Leaf {
-    apps: Shared<BTreeMap<AppName, App>>,
+    apps: Shared<Entries>,
     /// Its first name, unless it is the first leaf.
     #[serde(skip)]
     start: Aside<Option<AppName>>,
@@ -43,7 +51,7 @@ struct Leaf {
     rights_bytes: Aside<OnceLock<usize>>,
     /// A copy of `apps`. A search of the tree follows a pointer for each of a dozen names.
     #[serde(skip)]
-    by_hash: Aside<Arc<OnceLock<FxHashMap<AppName, App>>>>,
+    by_hash: Aside<Arc<OnceLock<ByHash>>>,
 }
 
 struct AsMap<'a>(&'a Apps);
@@ -51,14 +59,18 @@ struct AsMap<'a>(&'a Apps);
 impl Apps {
     pub fn get<Name: Borrow<str> + ?Sized>(&self, name: &Name) -> Option<&App> {
         let name = name.borrow();
-        self.leaves.get(self.leaf_of(name))?.apps.get(name)
+        Some(self.leaves.get(self.leaf_of(name))?.apps.get(name)?)
+    }
+
+    pub fn name_of(&self, id: AppId) -> Option<&AppName> {
+        self.names.0.get(&id.0[0])?.get(&id)
     }
 
     /// [`Self::get`] for each request. The first call after a change copies the app's leaf.
     pub(super) fn get_often(&self, name: &AppName) -> Option<&App> {
         let leaf = self.leaves.get(self.leaf_of(name.as_str()))?;
         let copy = || FxHashMap::from_iter(BTreeMap::clone(&leaf.apps));
-        leaf.by_hash.0.get_or_init(copy).get(name)
+        Some(leaf.by_hash.0.get_or_init(copy).get(name)?)
     }
 
     pub fn contains_key(&self, name: &AppName) -> bool {
@@ -74,29 +86,56 @@ impl Apps {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&AppName, &App)> {
-        self.after(None)
+        self.after(None, usize::MAX)
     }
 
     pub fn values(&self) -> impl Iterator<Item = &App> {
         self.iter().map(|(_, app)| app)
     }
 
-    /// Those with a later name, or all.
+    /// The first `most` with a later name, or of all.
     pub fn after<'a>(
         &'a self,
         name: Option<&'a AppName>,
+        most: usize,
     ) -> impl Iterator<Item = (&'a AppName, &'a App)> {
         let first = name.map_or(0, |name| self.leaf_of(name.as_str()));
         let range = (
             name.map_or(Bound::Unbounded, Bound::Excluded),
             Bound::Unbounded,
         );
-        (self.leaves[first..].iter()).flat_map(move |leaf| leaf.apps.range::<AppName, _>(range))
+        let leaves = self.leaves[first..].iter();
+        let apps = leaves.flat_map(move |leaf| leaf.apps.range::<AppName, _>(range));
+        apps.take(most).map(|(name, app)| (name, &**app))
+    }
+
+    /// The first `most` shares after `last`, among those of the apps whose shares differ in `older`.
+    pub fn shares_since(&self, older: &Self, last: Option<&Share>, most: usize) -> Vec<Share> {
+        let first = last.map_or(0, |(owner, _)| self.leaf_of(owner.as_str()));
+        let is_new = |leaf: &&Leaf| {
+            let name = leaf.apps.keys().next().map_or("", AppName::as_str);
+            (older.leaves.get(older.leaf_of(name))).is_none_or(|it| it.apps != leaf.apps)
+        };
+        let leaves = self.leaves[first..].iter().filter(is_new);
+        let owners = leaves
+            .flat_map(|leaf| leaf.apps.iter())
+            .filter(|(name, app)| {
+                last.is_none_or(|(owner, _)| *name >= owner)
+                    && !app.shares.is_empty()
+                    && older.get(*name).is_none_or(|it| it.shares != app.shares)
+            });
+        let shares = owners.flat_map(|(owner, app)| {
+            let from = last.filter(|it| it.0 == *owner);
+            let from = from.map_or(Bound::Unbounded, |it| Bound::Excluded(&it.1));
+            let readers = app.shares.range::<AppName, _>((from, Bound::Unbounded));
+            readers.map(|(reader, _)| (owner.clone(), reader.clone()))
+        });
+        shares.take(most).collect()
     }
 
     /// What all their roles and shares take.
     pub fn rights_bytes(&self) -> usize {
-        let sum = |leaf: &Leaf| leaf.apps.values().map(App::rights_bytes).sum();
+        let sum = |leaf: &Leaf| leaf.apps.values().map(|it| it.rights_bytes()).sum();
         let of_leaf = |leaf: &Leaf| *leaf.rights_bytes.0.get_or_init(|| sum(leaf));
         self.leaves.iter().map(of_leaf).sum()
     }
@@ -111,11 +150,12 @@ impl Apps {
             self.insert(at, name.clone(), new(&name));
             at = self.leaf_of(name.as_str());
         }
-        self.edit(at).get_mut(&name).expect("it was inserted")
+        Arc::make_mut(self.edit(at).get_mut(&name).expect("it was inserted"))
     }
 
     fn insert(&mut self, at: usize, name: AppName, app: App) {
-        let apps = self.edit(at);
+        self.note_name(app.id, &name);
+        let (apps, app) = (self.edit(at), Arc::new(app));
         // No other app can come to start a leaf than this one, or the one that it displaces as the first of all.
         let start = apps.first_key_value().and_then(|first| {
             let (later, app) = std::cmp::max_by_key(first, (&name, &app), |it| it.0);
@@ -128,7 +168,12 @@ impl Apps {
         }
     }
 
-    fn edit(&mut self, at: usize) -> &mut BTreeMap<AppName, App> {
+    fn note_name(&mut self, id: AppId, name: &AppName) {
+        let names = Arc::make_mut(&mut self.names.0).entry(id.0[0]).or_default();
+        Arc::make_mut(names).insert(id, name.clone());
+    }
+
+    fn edit(&mut self, at: usize) -> &mut Entries {
         self.whole = Aside::default();
         let leaves = self.leaves.edit();
         leaves.resize_with(leaves.len().max(1), Leaf::default);
@@ -147,7 +192,7 @@ impl Apps {
 }
 
 impl Leaf {
-    fn new(start: AppName, apps: BTreeMap<AppName, App>) -> Self {
+    fn new(start: AppName, apps: Entries) -> Self {
         Self {
             apps: apps.into(),
             start: Aside(Some(start)),
@@ -202,15 +247,16 @@ impl Serialize for AsMap<'_> {
 
 impl<'de> Deserialize<'de> for Apps {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut leaves = Vec::<Leaf>::new();
-        for (name, app) in BTreeMap::<AppName, App>::deserialize(deserializer)? {
+        let (mut apps, mut leaves) = (Self::default(), Vec::<Leaf>::new());
+        for (name, app) in Entries::deserialize(deserializer)? {
+            apps.note_name(app.id, &name);
             if leaves.is_empty() || starts_leaf(&app) {
                 leaves.push(Leaf::new(name.clone(), BTreeMap::new()));
             }
             let last = leaves.last_mut().expect("one was pushed");
             last.apps.edit().insert(name, app);
         }
-        let (leaves, whole) = (leaves.into(), Aside::default());
-        Ok(Self { leaves, whole })
+        apps.leaves = leaves.into();
+        Ok(apps)
     }
 }

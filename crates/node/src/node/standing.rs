@@ -181,10 +181,9 @@ impl Node {
     fn overdue_apps(&self, store: &Store) -> Vec<AppId> {
         let time_ms = (self.knowledge.stamp.time_ms).saturating_sub(OVERDUE_AFTER_MS);
         let (due, _) = store.apps_due(Queue::Rotations, time_ms, AppId::default(), usize::MAX);
-        let apps = self.cx.view.policy.apps.iter().map(|(_, app)| app);
-        let found = apps.filter(|it| due.binary_search(&it.id).is_ok());
-        let active = found.take(due.len()).filter(|it| !it.revoked);
-        active.map(|it| it.id).take(OVERDUE_APPS).collect()
+        let apps = &self.cx.view.policy.apps;
+        let is_active = |id: &AppId| apps.name_of(*id).is_some_and(|it| !apps[it].revoked);
+        Vec::from_iter(due.into_iter().filter(is_active).take(OVERDUE_APPS))
     }
 
     pub(super) fn report(&self) -> Report {

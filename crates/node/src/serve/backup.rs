@@ -56,9 +56,7 @@ impl Gate {
         // † After a rollback of every machine, the base's versions have been given to other writes.
         let is_ancestor = |it: &Base| it.mark.is_some_and(|it| view.descends_from(&it));
         let base = base.filter(is_ancestor);
-        let mut apps = view.policy.apps.iter();
-        let lost_app = apps.find(|(_, it)| Some(it.id) == snapshot.lost_app);
-        let lost_app = lost_app.map(|(name, _)| name.clone());
+        let lost_app = (snapshot.lost_app).and_then(|id| view.policy.apps.name_of(id).cloned());
         let mut policy = view.policy.clone();
         // † A restored cluster would say that this app has no secrets.
         if let Some(app) = lost_app.clone() {

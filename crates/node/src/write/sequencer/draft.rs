@@ -37,7 +37,7 @@ use kedge_core::{
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
     log::{Block, DigestKey, Effect, Header, Key, Record, Settings, Space, ValueRef},
     named::KeyRefusal,
-    policy::{App, Apps, Policy},
+    policy::{App, Policy},
     view::View,
     wire,
     write::{Outcome, Receipt},
@@ -96,8 +96,7 @@ pub(super) struct Draft {
     purged_through: Option<AppName>,
     /// Where the walk over the records with lost values goes on.
     next_lost: Vec<u8>,
-    /// The apps whose shares all have their records, and the one that had to be left out.
-    mounted: Option<(Apps, Option<AppId>)>,
+    mounts: mounts::Mounts,
     decided: Decided,
     repeats: Repeats,
     idle_deletes: idle_answers::IdleDeletes,
@@ -146,7 +145,7 @@ impl Draft {
             steady: Default::default(),
             purged_through: None,
             next_lost: Vec::new(),
-            mounted: None,
+            mounts: Default::default(),
             idle_deletes: Default::default(),
             decided: Decided::new(receipts.iter()),
             repeats: Repeats::new(receipts.iter(), base.height),

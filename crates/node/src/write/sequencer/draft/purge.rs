@@ -16,10 +16,10 @@ const MAX_APPS: usize = 2000;
 impl Draft {
     pub(super) fn purge(&mut self, facts: &Facts<'_>) {
         let after = self.purged_through.take();
-        let apps = || facts.policy.apps.after(after.as_ref());
+        let apps = || facts.policy.apps.after(after.as_ref(), MAX_APPS);
         self.purged_through = apps().nth(MAX_APPS - 1).map(|(name, _)| name.clone());
         // † Only the threshold's confirmation erases: not a revocation, and not the end of the wait.
-        let destroyed = (apps().take(MAX_APPS)).filter(|(_, app)| app.fate == Fate::Destroyed);
+        let destroyed = apps().filter(|(_, app)| app.fate == Fate::Destroyed);
         let destroyed = destroyed.filter(|(_, app)| Some(app.id) != facts.store.lost_app());
         let records = destroyed.flat_map(|(_, app)| facts.store.records_of(app.id, MAX_ERASED));
         for record in records.take(MAX_ERASED) {

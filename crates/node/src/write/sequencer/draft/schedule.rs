@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use kedge_core::{
     generations::last_client_version,
     ids::{AppId, AppName, Hash},
@@ -80,14 +80,11 @@ impl Draft {
     ) -> Vec<(AppId, &'a AppName)> {
         let next_app = self.schedule.next_app.entry(queue).or_default();
         let (due, next) = facts.store.apps_due(queue, time_ms, *next_app, MAX_APPS);
-        let due: HashSet<_> = due.into_iter().collect();
-        let found = facts
-            .policy
-            .apps
-            .iter()
-            .filter(|(_, app)| due.contains(&app.id));
-        let active = found.take(due.len()).filter(|(_, app)| !app.revoked);
-        let mut apps = Vec::from_iter(active.map(|(name, app)| (app.id, name)));
+        let apps = &facts.policy.apps;
+        let named = due
+            .into_iter()
+            .filter_map(|id| Some((id, apps.name_of(id)?)));
+        let mut apps = Vec::from_iter(named.filter(|(_, name)| !apps[name].revoked));
         apps.sort_unstable();
         *next_app = apps.get(MAX_ROTATIONS).map_or(next, |(app, _)| *app);
         apps.truncate(MAX_ROTATIONS);
