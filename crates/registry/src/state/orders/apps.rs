@@ -1,6 +1,6 @@
 //! Orders that create apps and set their limits.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kedge_core::{
     clock::spell_seconds,
@@ -20,12 +20,7 @@ impl Planner<'_> {
     pub(super) fn create_apps(&mut self, apps: &[(AppName, Quota)]) -> Planned {
         let existing = &self.policy.apps;
         self.rests_on((), apps.iter().any(|it| !existing.contains_key(&it.0)));
-        let wanted = BTreeSet::from_iter(apps.iter().map(|(name, _)| name.id()));
-        let mut ids: BTreeMap<_, _> = (existing.iter())
-            .filter(|(_, app)| wanted.contains(&app.id))
-            .map(|(name, app)| (app.id, name.clone()))
-            .collect();
-        let mut new = BTreeMap::new();
+        let (mut ids, mut new) = (BTreeMap::new(), BTreeMap::new());
         for (name, quota) in apps.iter().cloned() {
             if let Some(app) = existing.get(&name) {
                 require(
@@ -38,7 +33,10 @@ impl Planner<'_> {
                 )?;
                 continue;
             }
-            let owner = ids.entry(name.id()).or_insert_with(|| name.clone());
+            let id = name.id();
+            let owner = ids
+                .entry(id)
+                .or_insert_with(|| existing.name_of(id).unwrap_or(&name).clone());
             require(
                 *owner == name,
                 format!("app {name} would share an id with {owner}: choose another name"),

@@ -127,21 +127,20 @@ impl Planner<'_> {
         } else {
             None
         };
-        let (policy, mut added) = (self.policy, BTreeSet::new());
-        for (scope, table) in (policy.revoked_clients.iter()).filter(|it| *it.0 != Scope::Uris) {
+        let (policy, mut apps) = (self.policy, BTreeSet::new());
+        for (scope, table) in &policy.revoked_clients {
+            let Scope::App(app) = scope else { continue };
             let mut serials = BTreeSet::from_iter(table.among(&common, time));
             for id in ids.get(scope).into_iter().flatten() {
                 serials.remove(id);
             }
             if !serials.is_empty() {
                 ids.entry(*scope).or_default().extend(serials);
-                added.insert(*scope);
+                apps.extend(policy.apps.name_of(*app));
             }
         }
-        let apps = (policy.apps.iter()).filter(|it| added.contains(&Scope::App(it.1.id)));
-        apps.take(added.len())
-            .map(|it| format!("the revocation of such serial numbers under app {}", it.0))
-            .collect()
+        let line = |app| format!("the revocation of such serial numbers under app {app}");
+        apps.into_iter().map(line).collect()
     }
 
     /// As replicas of release 0.6.0 do, in the same order.
@@ -154,12 +153,18 @@ impl Planner<'_> {
             return;
         };
         let serials = names.iter().filter(|it| ClientId::is_serial_name(it));
-        for id in serials.map(|it| ClientId::of(it)) {
-            for (scope, _) in (self.policy.revoked_clients.iter()).filter(|it| it.1.contains(id)) {
+        let mut places = BTreeMap::new();
+        for (place, name) in serials.enumerate() {
+            places.entry(ClientId::of(name)).or_insert(place);
+        }
+        let wanted = BTreeSet::from_iter(places.keys().copied());
+        for (scope, table) in &self.policy.revoked_clients {
+            let mut found = table.among(&wanted, None);
+            if !found.is_empty() {
                 let listed = ids.entry(*scope).or_default();
-                if !listed.contains(&id) {
-                    listed.push(id);
-                }
+                let known = BTreeSet::from_iter(listed.iter().copied());
+                found.sort_by_key(|id| places[id]);
+                listed.extend(found.into_iter().filter(|id| !known.contains(id)));
             }
         }
     }
@@ -232,10 +237,10 @@ impl Planner<'_> {
         let Revocation::Instances(_, Instances::Hashed(ids), _) = revocation else {
             return Ok(());
         };
-        let has_app = |scope: &Scope| {
-            *scope == Scope::Uris
-                || self.policy.revoked_clients.contains_key(scope)
-                || (self.policy.apps.values()).any(|it| *scope == Scope::App(it.id))
+        let has_app = |scope: &Scope| match scope {
+            Scope::App(id) if self.policy.apps.name_of(*id).is_some() => true,
+            Scope::App(_) => self.policy.revoked_clients.contains_key(scope),
+            Scope::Uris => true,
         };
         unfit_unless(
             !self.state.is_open() || ids.keys().all(has_app),

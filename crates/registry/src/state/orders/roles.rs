@@ -112,15 +112,14 @@ impl Planner<'_> {
                 && prefixes.all(|prefix| prefix.len() <= MAX_PATH_BYTES),
             "give 1 to 64 prefixes, of at most 1,024 bytes each",
         )?;
-        let all = self.policy.apps.rights_bytes();
-        if self.app(app)?.rights_bytes() < MAX_BYTES_AN_APP && all < MAX_BYTES {
-            return Ok(());
-        }
-        require(self.view.format >= Format::V6, NO_ROOM)?;
+        let (own, may_shrink) = (self.app(app)?, self.view.format >= Format::V6);
         // A policy is judged as a whole.
-        if matches!(self.signed.order.action, Action::ApplyPolicy(_)) {
+        if may_shrink && matches!(self.signed.order.action, Action::ApplyPolicy(_))
+            || own.rights_bytes() < MAX_BYTES_AN_APP && self.policy.apps.rights_bytes() < MAX_BYTES
+        {
             return Ok(());
         }
+        require(may_shrink, NO_ROOM)?;
         let mut after = self.policy.clone();
         after.apply(change.clone());
         check_growth([&self.policy.apps, &after.apps], [app])
