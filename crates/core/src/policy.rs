@@ -24,7 +24,7 @@ use std::{
 pub use apps::{Apps, Share};
 pub use clients::{ClientId, Expiry, RevokedClients, Scope};
 pub use identity::{Chain, ClientUri};
-pub use mappings::Mappings;
+pub use mappings::{Mappings, UriMapping};
 pub use moment::Moment;
 pub use named::{Anchors, CaName, Named, Tokens, check_anchors, uri_prefix};
 pub use pattern::{bind_uri, split_uri};
@@ -121,17 +121,6 @@ pub enum UriScheme {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UriMapping {
-    /// A URI in which a segment may be `*`, for any, or `{app}`, for the app's name.
-    pub pattern: String,
-    /// The app, if the pattern has no `{app}`.
-    pub app: Option<AppName>,
-    pub may_write: bool,
-    #[serde(with = "since_2")]
-    pub role: Option<RoleName>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct App {
     pub id: AppId,
     pub quota: Quota,
@@ -217,18 +206,6 @@ impl fmt::Display for UriScheme {
                 f.write_str(&mappings.join(" "))
             }
         }
-    }
-}
-
-/// As `kedge ca add --map` takes it.
-impl fmt::Display for UriMapping {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}", self.pattern.escape_default())?;
-        self.app
-            .iter()
-            .try_for_each(|app| write!(f, ",app={app}"))?;
-        (self.role.iter()).try_for_each(|role| write!(f, ",role={role}"))?;
-        f.write_str(if self.may_write { ",write" } else { "" })
     }
 }
 

@@ -15,8 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap}
 
 use super::{
     App, Shared,
-    identity::Aside,
-    shared::{digest, digesting_for},
+    shared::{Aside, digest, digesting_for},
 };
 use crate::{
     format::Format,

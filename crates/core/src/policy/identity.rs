@@ -10,8 +10,9 @@ use rustls_pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Access, Caller, ClientCa, ClientId, Mappings, Policy, Scope, Tokens, UriMapping, UriScheme,
-    pattern::{overlap, segments, split_uri},
+    Access, Caller, ClientCa, ClientId, Mappings, Policy, Scope, Tokens, UriScheme,
+    pattern::{segments, split_uri},
+    shared::Aside,
 };
 use crate::{
     error::{Code, Error, Reason},
@@ -54,18 +55,6 @@ pub struct Chain {
     #[serde(skip)]
     admitted_by: Aside<Option<Arc<ClientCa>>>,
 }
-
-/// A shortcut that is no part of a value's meaning.
-#[derive(Debug, Clone, Default)]
-pub(super) struct Aside<T>(pub T);
-
-impl<T> PartialEq for Aside<T> {
-    fn eq(&self, _: &Self) -> bool {
-        true
-    }
-}
-
-impl<T> Eq for Aside<T> {}
 
 pub(super) type KeyId = Aside<OnceLock<Option<ClientId>>>;
 
@@ -250,25 +239,6 @@ impl ClientId {
     pub fn serial_name(serial: &[u8]) -> String {
         let digits = hex::encode(serial);
         format!("{SERIAL_PREFIX}{}", digits.trim_start_matches('0'))
-    }
-}
-
-impl UriMapping {
-    /// Whether, by coming first, it could give a client of `later` another app or other rights.
-    pub fn overrides(&self, later: &Self) -> bool {
-        let terms = |it: &Self| {
-            (
-                it.app_segment(),
-                it.app.clone(),
-                it.may_write,
-                it.role.clone(),
-            )
-        };
-        overlap(&self.pattern, &later.pattern) && terms(self) != terms(later)
-    }
-
-    pub(super) fn app_segment(&self) -> Option<usize> {
-        self.pattern.split('/').position(|it| it == "{app}")
     }
 }
 

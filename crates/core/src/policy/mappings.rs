@@ -5,6 +5,7 @@
 //! [`pattern`](super::pattern) decides.
 
 use std::{
+    fmt,
     ops::Deref,
     sync::{Arc, OnceLock},
 };
@@ -13,12 +14,25 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::{SmallVec, smallvec};
 
 use super::{
-    Shared, UriMapping,
-    identity::Aside,
+    RoleName, Shared,
     pattern::{covers, overlap},
-    shared::digesting_for,
+    shared::{Aside, digesting_for},
 };
-use crate::format::Format;
+use crate::{
+    format::{Format, since_2},
+    ids::AppName,
+};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UriMapping {
+    /// A URI in which a segment may be `*`, for any, or `{app}`, for the app's name.
+    pub pattern: String,
+    /// The app, if the pattern has no `{app}`.
+    pub app: Option<AppName>,
+    pub may_write: bool,
+    #[serde(with = "since_2")]
+    pub role: Option<RoleName>,
+}
 
 /// Encoded like a list. Cheap to clone.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -146,6 +160,37 @@ fn equal_range<'a, 'k>(sorted: &'a [u32], key: &str, key_of: impl Fn(u32) -> &'k
     match from.first().is_some_and(|&at| key_of(at) == key) {
         true => &from[..from.partition_point(|&at| key_of(at) == key)],
         false => &[],
+    }
+}
+
+impl UriMapping {
+    /// Whether, by coming first, it could give a client of `later` another app or other rights.
+    pub fn overrides(&self, later: &Self) -> bool {
+        let terms = |it: &Self| {
+            (
+                it.app_segment(),
+                it.app.clone(),
+                it.may_write,
+                it.role.clone(),
+            )
+        };
+        overlap(&self.pattern, &later.pattern) && terms(self) != terms(later)
+    }
+
+    pub(super) fn app_segment(&self) -> Option<usize> {
+        self.pattern.split('/').position(|it| it == "{app}")
+    }
+}
+
+/// As `kedge ca add --map` takes it.
+impl fmt::Display for UriMapping {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.pattern.escape_default())?;
+        self.app
+            .iter()
+            .try_for_each(|app| write!(f, ",app={app}"))?;
+        (self.role.iter()).try_for_each(|role| write!(f, ",role={role}"))?;
+        f.write_str(if self.may_write { ",write" } else { "" })
     }
 }
 

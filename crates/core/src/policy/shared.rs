@@ -14,6 +14,18 @@ use crate::{format::Format, ids::Hash};
 #[derive(Debug, Clone, Default)]
 pub struct Shared<T>(Arc<(T, OnceLock<Hash>)>);
 
+/// A shortcut that is no part of a value's meaning.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Aside<T>(pub T);
+
+impl<T> PartialEq for Aside<T> {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl<T> Eq for Aside<T> {}
+
 thread_local! {
     /// Serde hands a field no context, so this is kept for the length of one call.
     static DIGESTING_FOR: Cell<Option<Format>> = const { Cell::new(None) };
