@@ -5,21 +5,17 @@
 //! `vault`, `aws` or `kubernetes`, and reaches the library through `backend`.
 
 mod answers;
-pub mod asn1;
 pub mod aws;
 mod backend;
 mod cache;
-pub mod document;
 #[doc(hidden)]
 pub mod doubts;
 mod duties;
 mod editing;
 mod folders;
 pub mod kubernetes;
-mod labels;
 mod listener;
 mod local;
-mod marks;
 mod native;
 mod repeats;
 mod socket;
@@ -48,17 +44,15 @@ use kedge_api::{
     render, stamp, trace,
 };
 use kedge_client::Client;
+pub use kedge_core::mounts::{Mount, Mounts};
+use kedge_vault::labels;
+pub use kedge_vault::{asn1, document};
 use rustix::process::{Resource, getrlimit};
 use tokio::{io::BufReader, sync::watch};
 
 use crate::{backend::Backend, listener::Protocol, repeats::Repeats, socket::Stream, token::Token};
 pub use crate::{
-    backend::Caching,
-    duties::Duties,
-    folders::Rendering,
-    listener::Listener,
-    repeats::CallsFile,
-    vault::mounts::{Mount, Mounts},
+    backend::Caching, duties::Duties, folders::Rendering, listener::Listener, repeats::CallsFile,
 };
 use listener::Caller;
 

@@ -10,9 +10,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use hyper::{HeaderMap, header::AUTHORIZATION};
+use hyper::HeaderMap;
 use kedge_client::files;
 use kedge_core::error::{Code, Error};
+use kedge_vault::tokens::shown;
 
 const CHILD: &str = "kedge.";
 
@@ -96,15 +97,6 @@ impl Token {
         let why = "permission denied; send the token in the agent's --token-file, as a bearer token or X-Vault-Token";
         Err(Error::new(Code::Forbidden, why))
     }
-}
-
-pub(crate) fn shown(headers: &HeaderMap) -> impl Iterator<Item = &str> {
-    let text = |name: &str| headers.get(name)?.to_str().ok();
-    let bearer = text(AUTHORIZATION.as_str()).and_then(|value| {
-        let (scheme, token) = value.split_once(' ')?;
-        scheme.eq_ignore_ascii_case("bearer").then_some(token)
-    });
-    [text("x-vault-token"), bearer].into_iter().flatten()
 }
 
 pub(crate) fn ended() -> Error {

@@ -40,6 +40,7 @@ pub mod lease;
 pub mod limits;
 pub mod log;
 pub mod login;
+pub mod mounts;
 pub mod named;
 pub mod policy;
 pub mod proof;

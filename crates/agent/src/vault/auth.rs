@@ -2,16 +2,13 @@
 
 use hyper::http::request::Parts;
 use kedge_api::Response;
-use kedge_core::{
-    error::{Code, Error},
-    login::MAX_TOKEN_BYTES,
+use kedge_core::error::{Code, Error};
+use kedge_vault::{
+    Fields,
+    answer::{Answer, Failure, check_headers, invalid},
+    tokens::{self, Description},
 };
-use serde_json::json;
 
-use super::{
-    answer::{self, Answer, Failure, check_headers, invalid},
-    fields::Fields,
-};
 use crate::{
     listener::Caller,
     native::read_body,
@@ -22,13 +19,6 @@ use crate::{
 const PROOFS: [&str; 3] = ["jwt", "secret_id", "password"];
 /// On a Unix socket any token will do.
 const NO_TOKEN: &str = "kedge-agent";
-
-/// A login needs no token, since its body is the proof.
-pub(crate) fn is_login(head: &Parts) -> bool {
-    let path = head.uri.path().strip_prefix("/v1/auth/");
-    let is_write = matches!(head.method.as_str(), "POST" | "PUT");
-    is_write && path.is_some_and(|it| it.split('/').skip(1).any(|part| part == "login"))
-}
 
 pub(crate) async fn log_in(token: Option<&Token>, head: &Parts, body: &mut Caller) -> Response {
     let answer = async {
@@ -73,67 +63,44 @@ pub(super) async fn renew(token: Option<&Token>, head: &Parts, body: &mut Caller
     read_fields(head, body).await?;
     match own(token, head)? {
         (shown, None) => Ok(granted(shown, None)),
-        _ => Err(invalid("lease is not renewable")),
+        _ => Err(tokens::not_renewable()),
     }
 }
 
 pub(super) fn look_up(token: Option<&Token>, head: &Parts) -> Answer {
     let (shown, end_s) = own(token, head)?;
-    let time = |seconds: u64| answer::time(seconds.try_into().unwrap_or(u32::MAX));
-    Ok(answer::data(&json!({
-        "id": shown,
-        "accessor": "",
-        // The agent keeps nothing about a token, so it describes each as if it had just been made.
-        "creation_time": now_s(),
-        "issue_time": time(now_s()),
-        "creation_ttl": seconds_until(end_s),
-        "expire_time": end_s.map(time),
-        "explicit_max_ttl": 0,
-        "entity_id": "",
-        "meta": null,
-        "num_uses": 0,
-        // No token can be revoked, so none ends with the revocation of a parent.
-        "orphan": true,
-        "path": "auth/token/create",
-        "display_name": "kedge-agent",
-        "policies": ["default"],
-        "renewable": false,
-        "ttl": seconds_until(end_s),
-        "type": "service",
-    })))
+    Ok(describe(shown, end_s).looked_up())
 }
 
 /// The caller's token, and when it ends.
 fn own<'a>(token: Option<&Token>, head: &'a Parts) -> Result<(&'a str, Option<u64>), Error> {
     let Some(token) = token else {
-        return Ok((token::shown(&head.headers).next().unwrap_or(NO_TOKEN), None));
+        return Ok((
+            tokens::shown(&head.headers).next().unwrap_or(NO_TOKEN),
+            None,
+        ));
     };
     let shown = token.good(&head.headers).ok_or_else(token::ended)?;
     Ok((shown, token.end_of(shown)))
 }
 
 async fn read_fields(head: &Parts, body: &mut Caller) -> Result<Fields, Failure> {
-    Fields::parse(head, &read_body(body, 2 * MAX_TOKEN_BYTES).await?)
+    Fields::parse(head, &read_body(body, tokens::MAX_BODY_BYTES).await?)
 }
 
-/// Zero is for ever.
-fn seconds_until(end_s: Option<u64>) -> u64 {
-    end_s.map_or(0, |it| it.saturating_sub(now_s()).max(1))
+/// The agent keeps nothing about a token, so it describes each as if it had just been made.
+fn describe(token: &str, end_s: Option<u64>) -> Description<'_> {
+    let now_s = now_s();
+    Description {
+        token,
+        accessor: "",
+        name: "kedge-agent",
+        issued_s: now_s,
+        end_s,
+        now_s,
+    }
 }
 
 fn granted(token: &str, end_s: Option<u64>) -> Response {
-    answer::auth(json!({
-        "client_token": token,
-        "accessor": "",
-        "policies": ["default"],
-        "token_policies": ["default"],
-        "lease_duration": seconds_until(end_s),
-        "renewable": false,
-        "metadata": {},
-        "entity_id": "",
-        "token_type": "service",
-        "orphan": true,
-        "mfa_requirement": null,
-        "num_uses": 0,
-    }))
+    describe(token, end_s).granted()
 }

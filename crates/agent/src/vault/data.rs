@@ -1,26 +1,25 @@
-//! `secret/data/NAME` and `secret/subkeys/NAME`: reading, writing and patching values.
+//! `secret/data/NAME`: writing and patching values.
 
 use bytes::Bytes;
-use hyper::StatusCode;
-use kedge_api::{Response, render};
+use kedge_api::Response;
 use kedge_client::{Action, Code, Condition, Error, Write};
 use kedge_core::{
-    query::{History, Kept, Values},
+    query::{Kept, Values},
     revise::Revise,
     write::Outcome,
 };
-use serde::Serialize;
-use serde_json::{Value, json};
-
-use super::{
+use kedge_vault::{
+    Fields,
     answer::{self, Answer, Failure, invalid, mismatch, missing},
-    fields::Fields,
-    metadata, plain,
+    document::{self, Document},
+    kv::{describe, found},
 };
-use crate::backend::Backend;
-use crate::document::{self, Document};
-use crate::editing::{PATCH_ATTEMPTS, contended, give_way};
-use crate::labels;
+
+use super::plain;
+use crate::{
+    backend::Backend,
+    editing::{PATCH_ATTEMPTS, contended, give_way},
+};
 
 struct Put {
     document: Document,
@@ -33,41 +32,6 @@ struct Stored {
     number: u64,
     created_s: u32,
     has_labels: bool,
-}
-
-/// A misspelt `version` is among the `ignored`.
-pub(super) async fn read(
-    backend: &Backend,
-    name: &str,
-    version: Option<u64>,
-    ignored: &[String],
-) -> Answer {
-    #[derive(Serialize)]
-    struct Read {
-        data: Option<Document>,
-        metadata: Value,
-    }
-    let (data, metadata) = revision(backend, name, version).await?;
-    Ok(found(
-        data.is_some(),
-        answer::warned(&Read { data, metadata }, ignored),
-    ))
-}
-
-/// The document's shape without its values, down to `depth`.
-pub(super) async fn subkeys(
-    backend: &Backend,
-    name: &str,
-    version: Option<u64>,
-    depth: Option<u64>,
-) -> Answer {
-    let (data, metadata) = revision(backend, name, version).await?;
-    let subkeys = data.map(|data| document::shape(&data, depth.unwrap_or(u64::MAX)));
-    let is_live = subkeys.is_some();
-    Ok(found(
-        is_live,
-        answer::data(&json!({"subkeys": subkeys, "metadata": metadata})),
-    ))
 }
 
 pub(super) async fn write(backend: &Backend, name: &str, fields: Fields) -> Answer {
@@ -144,21 +108,6 @@ impl Stored {
     }
 }
 
-/// The document, unless it is deleted or destroyed, and its metadata.
-async fn revision(
-    backend: &Backend,
-    name: &str,
-    number: Option<u64>,
-) -> Result<(Option<Document>, Value), Failure> {
-    let values = number.map_or(Values::Newest, Values::Number);
-    let history = backend.history(name, values).await?.ok_or_else(missing)?;
-    let is_meant = |it: &&Kept| number.is_none_or(|number| number == it.number);
-    let revision = history.revisions.iter().rfind(is_meant);
-    let revision = revision.ok_or_else(missing)?;
-    let document = revision.value.as_deref().map(document::from_value);
-    Ok((document, describe(revision, &history)))
-}
-
 async fn store(
     backend: &Backend,
     name: &str,
@@ -173,19 +122,4 @@ async fn store(
         created_s: written.added.map_or(0, |it| it.created_s),
         has_labels: written.added.is_some_and(|it| it.has_labels),
     })
-}
-
-fn describe(revision: &Kept, history: &History) -> Value {
-    let mut described = metadata::of_revision(revision);
-    described["version"] = revision.number.into();
-    described["custom_metadata"] = labels::without_note(history);
-    described
-}
-
-/// Clients tell a deleted secret from a missing one by the metadata in its 404.
-fn found(is_live: bool, answer: Response) -> Response {
-    match is_live {
-        true => answer,
-        false => render::with_status(StatusCode::NOT_FOUND, answer),
-    }
 }

@@ -1,28 +1,21 @@
-//! Vault's KV version 1. Its secrets are the same as version 2's, and it shows only their newest values.
+//! Writes through Vault's KV version 1.
 
-use kedge_client::{Action, Code, Condition, Which, Write};
-
-use super::{
-    answer::{self, Answer, findable, invalid, unsupported},
-    fields::Fields,
-    metadata, plain,
-    query::Query,
+use kedge_client::{Action, Code, Condition, Write};
+use kedge_vault::{
+    Change,
+    answer::{self, Answer, invalid, unsupported},
+    document,
 };
-use crate::{backend::Backend, document};
 
-/// What Vault advises if a secret has no `ttl`: 32 days.
-const USUAL_REFRESH_S: u64 = 768 * 60 * 60;
+use super::plain;
+use crate::backend::Backend;
 
-pub(super) async fn answer(
-    backend: &Backend,
-    query: &Query,
-    method: &str,
-    name: &str,
-    fields: Fields,
-) -> Answer {
-    match method {
-        _ if query.lists => return metadata::list(backend, name, false).await,
-        "GET" => return read(backend, findable(name)?).await,
+pub(super) async fn change(backend: &Backend, change: Change<'_>) -> Answer {
+    let (name, fields) = (
+        &format!("{}{}", change.mount.folder, change.path),
+        change.fields,
+    );
+    match change.method {
         "POST" if fields.rest().is_empty() => return Err(invalid("missing data fields")),
         "POST" => {
             let document = fields.into();
@@ -41,15 +34,4 @@ pub(super) async fn answer(
         _ => return Err(unsupported("this request in KV version 1")),
     }
     Ok(answer::done())
-}
-
-/// A field `ttl`, or else `lease`, ends nothing. It only tells readers when to look again.
-async fn read(backend: &Backend, name: &str) -> Answer {
-    let document = document::from_value(&backend.get(name, Which::Current).await?.value);
-    let field = ["ttl", "lease"]
-        .into_iter()
-        .find(|it| document.contains_key(*it));
-    let seconds = |field| Fields::from(document.clone()).seconds(field).ok();
-    let ttl = field.and_then(seconds).map(Option::unwrap_or_default);
-    Ok(answer::lasting(&document, ttl.unwrap_or(USUAL_REFRESH_S)))
 }

@@ -1,56 +1,28 @@
-//! `secret/metadata/NAME` and `secret/config`: a secret's history, its settings and labels, and listings.
-
-use std::collections::BTreeMap;
+//! `secret/metadata/NAME` and `secret/config`: changing settings and labels.
 
 use bytes::Bytes;
-use kedge_client::{Action, Code, patiently};
+use kedge_client::{Action, Code};
 use kedge_core::{
-    limits,
-    query::{History, Kept, Values},
-    revise::{COPIES_FOLDER, KEPT_BY_PUT, KEPT_BY_REVISE, Revise, SettingsChange},
+    query::{History, Values},
+    revise::{Revise, SettingsChange},
 };
-use serde_json::{Value, json};
+use kedge_vault::{
+    Fields,
+    answer::{self, Answer, Failure, invalid, is_no_time, missing, unsupported},
+    document::Document,
+    labels::{Labels, Tags},
+};
+use serde_json::Value;
 
-use super::{
-    answer::{self, Answer, Failure, invalid, is_no_time, missing, time, unsupported},
-    fields::Fields,
+use crate::{
+    backend::Backend,
+    editing::{PATCH_ATTEMPTS, contended, edit, give_way},
 };
-use crate::backend::Backend;
-use crate::document::Document;
-use crate::editing::{PATCH_ATTEMPTS, contended, edit, give_way};
-use crate::labels::{self, Labels, Tags};
 
 /// Vault's limits on custom metadata.
 const MAX_LABELS: usize = 64;
 const MAX_LABEL_NAME_BYTES: usize = 128;
 const MAX_LABEL_BYTES: usize = 512;
-
-pub(super) async fn read(backend: &Backend, name: &str) -> Answer {
-    let history = backend.client.history(name, Values::None).await?;
-    let history = history.ok_or_else(missing)?;
-    let revisions = history.revisions.iter();
-    let versions: BTreeMap<_, _> = revisions.map(|it| (it.number, of_revision(it))).collect();
-    let has_dropped = versions.keys().next() > Some(&1);
-    let usual = match history.kept {
-        // Before format 7 the number shows only once a version has been dropped.
-        0 if has_dropped => (versions.len() as u32).max(KEPT_BY_PUT),
-        // Vault's 0 stands for its own default.
-        KEPT_BY_REVISE if !has_dropped => 0,
-        kept => kept,
-    };
-    Ok(answer::data(&json!({
-        "cas_required": history.settings.is_some_and(|it| it.must_follow),
-        "created_time": time(history.created_s),
-        "current_version": versions.keys().last().unwrap_or(&0),
-        "custom_metadata": labels::without_note(&history),
-        "delete_version_after": "0s",
-        "max_versions": history.settings.map_or(usual, |it| it.keep),
-        // Vault gives 0 until it has dropped a version.
-        "oldest_version": versions.keys().next().filter(|it| **it > 1).unwrap_or(&0),
-        "updated_time": time(history.updated_s),
-        "versions": versions,
-    })))
-}
 
 pub(super) async fn write(backend: &Backend, name: &str, mut fields: Fields) -> Answer {
     let labels = given_labels(&mut fields)?
@@ -116,73 +88,10 @@ fn retagged(history: &History, tags: Tags) -> Bytes {
     labels.replacing(history)
 }
 
-pub(super) async fn read_config(backend: &Backend) -> Answer {
-    let settings = backend.client.settings().await?;
-    Ok(answer::data(&json!({
-        "cas_required": settings.must_follow,
-        "delete_version_after": "0s",
-        "max_versions": settings.keep,
-    })))
-}
-
 pub(super) async fn write_config(backend: &Backend, fields: Fields) -> Answer {
     let configure = Revise::ConfigureApp(settings(fields)?);
     backend.revise("", configure).await?;
     Ok(answer::done())
-}
-
-/// One level of names, with a `/` after each folder. KV version 2 has the deleted secrets too.
-pub(super) async fn list(backend: &Backend, folder: &str, has_deleted: bool) -> Answer {
-    let prefix = match folder.trim_end_matches('/') {
-        "" => String::new(),
-        folder => format!("{folder}/"),
-    };
-    let (mut keys, mut after) = (Vec::<String>::new(), None::<String>);
-    loop {
-        let (client, from) = (&backend.client, after.as_deref());
-        let ask = || async {
-            match has_deleted {
-                true => client
-                    .names(&prefix, from)
-                    .await
-                    .map(|it| (it.secrets, it.next)),
-                false => client
-                    .list_page(&prefix, from, limits::MAX_PAGE)
-                    .await
-                    .map(|it| (it.secrets, it.next)),
-            }
-        };
-        let (secrets, next) = match from {
-            None => ask().await?,
-            Some(_) => patiently(ask).await?,
-        };
-        for secret in &secrets {
-            let rest = secret.name.strip_prefix(&prefix).unwrap_or_default();
-            let key = rest.split_inclusive('/').next().unwrap_or_default();
-            if keys.last().is_none_or(|last| last != key) {
-                keys.push(key.into());
-            }
-        }
-        let Some(next) = next else { break };
-        // Skips the rest of a folder, however much it holds.
-        let folder = keys.last().filter(|last| last.ends_with('/'));
-        let past = folder.map(|folder| format!("{prefix}{folder}{}", char::MAX));
-        let past = past.filter(|past| past.len() <= limits::MAX_NAME_BYTES);
-        after = past.max(Some(next));
-    }
-    keys.retain(|key| !(prefix.is_empty() && key == COPIES_FOLDER));
-    match keys.is_empty() {
-        true => Err(missing()),
-        false => Ok(answer::data(&json!({"keys": keys}))),
-    }
-}
-
-pub(super) fn of_revision(revision: &Kept) -> Value {
-    json!({
-        "created_time": time(revision.created_s),
-        "deletion_time": revision.deleted_s.map(time).unwrap_or_default(),
-        "destroyed": revision.is_destroyed,
-    })
 }
 
 /// `Some(None)` is `null`, which removes them all.

@@ -13,13 +13,15 @@ use kedge_core::{
     query::{History, Kept, Values},
     revise::Revise,
 };
+use kedge_vault::{
+    answer::{Failure, invalid},
+    document::{self, BINARY_FIELD, Document, TEXT_FIELD},
+    marks,
+};
 
-use super::answer::{Failure, invalid};
 use crate::{
     backend::Backend,
-    document::{self, BINARY_FIELD, Document, TEXT_FIELD},
     editing::{PATCH_ATTEMPTS, contended, give_way},
-    marks,
 };
 
 /// Whether the document looks like a plain value.

@@ -4,7 +4,7 @@ use kedge_client::Kind;
 use kedge_core::named::rsa_public;
 
 /// A `SubjectPublicKeyInfo` (RFC 5480 and RFC 8410), for a kind that has one.
-pub(crate) fn public_key_info(kind: Kind, public: &[u8]) -> Vec<u8> {
+pub fn public_key_info(kind: Kind, public: &[u8]) -> Vec<u8> {
     let start = match kind {
         Kind::P256 => "3059301306072a8648ce3d020106082a8648ce3d030107034200",
         Kind::P384 => "3076301006072a8648ce3d020106052b81040022036200",

@@ -11,16 +11,16 @@ use kedge_core::{
 use serde::Serialize;
 use serde_json::{Value, json};
 
-pub(super) type Answer = Result<Response, Failure>;
+pub type Answer = Result<Response, Failure>;
 
-pub(crate) struct Failure(pub(super) Error);
+pub struct Failure(Error);
 
-pub(super) fn data<T: Serialize>(data: &T) -> Response {
+pub fn data<T: Serialize>(data: &T) -> Response {
     warned(data, &[])
 }
 
 /// As Vault does, it names the fields and parameters of the request that had no effect.
-pub(super) fn warned<T: Serialize>(data: &T, ignored: &[String]) -> Response {
+pub fn warned<T: Serialize>(data: &T, ignored: &[String]) -> Response {
     let warning = || [format!("these fields were ignored: {ignored:?}")];
     render::json(&Envelope {
         warnings: (!ignored.is_empty()).then(warning),
@@ -29,14 +29,14 @@ pub(super) fn warned<T: Serialize>(data: &T, ignored: &[String]) -> Response {
 }
 
 /// It advises the client to read again after so many seconds.
-pub(super) fn lasting<T: Serialize>(data: &T, lease_duration: u64) -> Response {
+pub fn lasting<T: Serialize>(data: &T, lease_duration: u64) -> Response {
     render::json(&Envelope {
         lease_duration,
         ..Envelope::of(data)
     })
 }
 
-pub(super) fn auth(auth: Value) -> Response {
+pub fn auth(auth: Value) -> Response {
     render::json(&Envelope {
         auth: Some(auth),
         ..Envelope::of(&())
@@ -44,7 +44,7 @@ pub(super) fn auth(auth: Value) -> Response {
 }
 
 /// Under `sys/`, Vault repeats the data's fields beside the envelope's, where older clients look.
-pub(super) fn data_twice(data: &Value) -> Response {
+pub fn data_twice(data: &Value) -> Response {
     #[derive(Serialize)]
     struct Twice<'a> {
         #[serde(flatten)]
@@ -86,7 +86,7 @@ impl<'a, T> Envelope<'a, T> {
     }
 }
 
-pub(super) fn done() -> Response {
+pub fn done() -> Response {
     render::with_status(
         StatusCode::NO_CONTENT,
         render::whole("application/json", ""),
@@ -94,17 +94,17 @@ pub(super) fn done() -> Response {
 }
 
 /// A version that was stored without a time shows the start of 1970.
-pub(super) fn time(seconds: u32) -> String {
+pub fn time(seconds: u32) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds.into())).to_string()
 }
 
 /// Not 404, which clients take for a missing secret and whose message they drop.
-pub(super) fn unsupported(what: &str) -> Failure {
-    invalid(format!("the Kedge agent does not support {what}"))
+pub fn unsupported(what: &str) -> Failure {
+    invalid(format!("Kedge does not support {what}"))
 }
 
 /// Ignoring either would hand out something other than what was asked for.
-pub(super) fn check_headers(head: &Parts) -> Result<(), Failure> {
+pub fn check_headers(head: &Parts) -> Result<(), Failure> {
     let header = |name| {
         let value = head.headers.get(name).map(|it| it.as_bytes());
         String::from_utf8_lossy(value.unwrap_or_default())
@@ -114,23 +114,23 @@ pub(super) fn check_headers(head: &Parts) -> Result<(), Failure> {
     }
     if !matches!(header("x-vault-namespace").trim_matches('/'), "" | "root") {
         return Err(unsupported(
-            "namespaces; unset VAULT_NAMESPACE, since the agent's app is the namespace",
+            "namespaces; unset VAULT_NAMESPACE, since the client's app is the namespace",
         ));
     }
     Ok(())
 }
 
 /// Such as `0`, `0h0m0s` or nothing at all.
-pub(super) fn is_no_time(text: &str) -> bool {
+pub fn is_no_time(text: &str) -> bool {
     text.is_empty() || (text.starts_with('0') && text.chars().all(|it| "0.hms".contains(it)))
 }
 
-pub(super) fn invalid(why: impl Into<String>) -> Failure {
+pub fn invalid(why: impl Into<String>) -> Failure {
     Failure(Error::new(Code::Invalid, why))
 }
 
 /// Vault's transit engine answers 400 where a key is missing, or in the wrong state.
-pub(super) fn refused(error: kedge_client::Error) -> Failure {
+pub fn refused(error: kedge_client::Error) -> Failure {
     match error.code {
         Code::NotFound | Code::VersionMismatch => invalid(error.message),
         _ => error.into(),
@@ -138,24 +138,24 @@ pub(super) fn refused(error: kedge_client::Error) -> Failure {
 }
 
 impl Failure {
-    pub(super) fn message(&self) -> &str {
+    pub fn message(&self) -> &str {
         &self.0.message
     }
 }
 
-pub(super) fn missing() -> Failure {
+pub fn missing() -> Failure {
     Failure(Error::new(Code::NotFound, ""))
 }
 
 /// Nothing has a folder's name, or one that is too long. Clients expect 404 there, and raise at 400.
-pub(super) fn findable(name: &str) -> Result<&str, Failure> {
+pub fn findable(name: &str) -> Result<&str, Failure> {
     match name.is_empty() || name.ends_with('/') || name.len() > MAX_NAME_BYTES {
         true => Err(missing()),
         false => Ok(name),
     }
 }
 
-pub(super) fn mismatch() -> Failure {
+pub fn mismatch() -> Failure {
     Failure(Error::new(Code::VersionMismatch, ""))
 }
 

@@ -8,7 +8,7 @@ use super::{
     fields::parse_flag,
 };
 
-pub(super) struct Query {
+pub(crate) struct Query {
     pub is_read: bool,
     pub lists: bool,
     pairs: Vec<(String, String)>,

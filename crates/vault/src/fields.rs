@@ -16,7 +16,7 @@ use super::answer::{Failure, invalid, unsupported};
 use crate::document::Document;
 
 #[derive(Clone)]
-pub(super) struct Fields(Document);
+pub struct Fields(Document);
 
 impl From<Document> for Fields {
     fn from(document: Document) -> Self {
@@ -179,7 +179,7 @@ impl Fields {
 }
 
 /// As Go reads one.
-pub(super) fn parse_flag(text: &str) -> Option<bool> {
+pub fn parse_flag(text: &str) -> Option<bool> {
     match &text.to_lowercase()[..] {
         "true" | "t" | "1" => Some(true),
         "false" | "f" | "0" | "" => Some(false),

@@ -1,4 +1,4 @@
-//! What the agent keeps in a secret's or a key's labels: one JSON object of texts.
+//! What Vault's and AWS's clients keep in a secret's or a key's labels: one JSON object of texts.
 //!
 //! Its fields are Vault's `custom_metadata`, which are also AWS's tags. Neither may have an empty name, so
 //! that name holds the *note*: what else AWS's clients store, as JSON inside the text.
@@ -53,7 +53,7 @@ impl Labels {
 }
 
 /// As Vault's clients see them. A Rust program may have stored any JSON there.
-pub(crate) fn without_note(history: &History) -> Value {
+pub fn without_note(history: &History) -> Value {
     let mut labels: Value = serde_json::from_slice(&history.labels).unwrap_or_default();
     let fields = labels.as_object_mut();
     match fields.is_some_and(|it| it.remove(NOTE).is_some() && it.is_empty()) {

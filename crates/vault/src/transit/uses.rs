@@ -6,7 +6,7 @@ use base64::{
 };
 use hyper::StatusCode;
 use kedge_api::render;
-use kedge_client::{Code, Error, KeyChange, KeyOp, KeyUse, Kind, Used};
+use kedge_client::{Code, Error, KeyOp, KeyUse, Kind, Used};
 use kedge_core::named::{from_vaults, to_vaults, with_context};
 use serde_json::{Value, json};
 
@@ -14,10 +14,12 @@ use super::{
     checks,
     methods::{Choice, check_scheme, passed_over},
 };
-use crate::asn1::{from_asn1, to_asn1};
-use crate::vault::{
+use crate::{
+    Source,
     answer::{self, Answer, Failure, invalid, refused, unsupported},
+    asn1::{from_asn1, to_asn1},
     fields::Fields,
+    source,
 };
 
 /// Only a batch's answer has a use for these.
@@ -39,7 +41,7 @@ struct Options {
 }
 
 pub(super) async fn run(
-    backend: &crate::backend::Backend,
+    source: &impl Source,
     op: KeyOp,
     (key, hash): (&str, Option<&str>),
     mut fields: Fields,
@@ -69,10 +71,10 @@ pub(super) async fn run(
     let mut items = batch.unwrap_or(vec![fields]);
     // Only the key's kind says how a signature is written.
     if matches!(op, KeyOp::Sign | KeyOp::Verify) {
-        options.kind = backend.client.key_state(key).await.map_err(refused)?.kind;
+        options.kind = source::key_state(source, key).await.map_err(refused)?.kind;
         options.choice.check_fit(options.kind)?;
     } else if (options.choice.names_scheme || items.iter().any(names_scheme))
-        && let Some(info) = backend.client.key_if_any(key).await.map_err(refused)?
+        && let Some(info) = source::key_if_any(source, key).await.map_err(refused)?
     {
         options.kind = info.state.kind;
     }
@@ -93,20 +95,17 @@ pub(super) async fn run(
     };
     let asked = Vec::from_iter(items.iter_mut().map(read));
     let uses = Vec::from_iter(asked.iter().flatten().cloned());
-    let mut results = checks::run(&backend.client, options.choice, &uses).await?;
+    let mut results = checks::run(source, options.choice, &uses).await?;
     let is_missing =
         |it: &Result<Used, Error>| it.as_ref().is_err_and(|it| it.code == Code::NotFound);
     let fits_a_new_key = uses.iter().any(|it| it.version <= 1);
     if op == KeyOp::Encrypt && fits_a_new_key && results.iter().any(is_missing) {
         // As in Vault, the first encryption makes the key. Another client may be making it too.
-        match backend
-            .change_key(key, KeyChange::Create(Kind::Aes256))
-            .await
-        {
+        match source.make_key(key).await {
             Err(error) if error.code != Code::VersionMismatch => return Err(error.into()),
-            Err(_) => results = backend.client.use_keys(uses).await?,
-            Ok(_) => {
-                let used = backend.client.use_keys(uses).await.and_then(blame_key);
+            Err(_) => results = source::use_keys(source, uses).await?,
+            Ok(()) => {
+                let used = source::use_keys(source, uses).await.and_then(blame_key);
                 results = used.map_err(|it| it.in_doubt("the key was made, and its use got"))?;
             }
         }

@@ -1,41 +1,45 @@
 //! Vault's transit engine. Its keys are Kedge's named keys.
 
 mod checks;
-mod keys;
+pub mod keys;
 mod methods;
 mod tools;
 mod uses;
 
 use kedge_client::KeyOp;
 
-use self::keys::{Keys, Versions};
+use self::keys::Versions;
 use super::{
     answer::{Answer, findable, unsupported},
     fields::Fields,
     query::Query,
 };
-use crate::backend::Backend;
+use crate::{Source, answer::Failure};
 
 /// Holds the largest batch, in base64.
-pub(super) const MAX_BODY_BYTES: usize = 2 << 20;
+pub(crate) const MAX_BODY_BYTES: usize = 2 << 20;
 
-pub(super) async fn answer(
-    backend: &Backend,
+/// Whether it would make or change a key.
+pub(crate) fn is_change(method: &str, path: &str) -> bool {
+    let section = path.split('/').next().unwrap_or_default();
+    matches!(
+        (method, section),
+        ("POST" | "DELETE", "keys") | ("POST", "restore")
+    )
+}
+
+pub(crate) async fn answer(
+    source: &impl Source,
     query: &Query,
     method: &str,
     (folder, path): (&str, &str),
     fields: Fields,
 ) -> Answer {
-    let (client, (section, name)) = (&backend.client, path.split_once('/').unwrap_or((path, "")));
-    let keys = Keys {
-        client,
-        backend,
-        folder,
-    };
+    let (section, name) = path.split_once('/').unwrap_or((path, ""));
     let stored = |name: &str| format!("{folder}{name}");
     let hashed = async |op, (name, hash): (&str, Option<&str>), shows_data_key| {
         uses::run(
-            backend,
+            source,
             op,
             (&stored(name), hash),
             fields.clone(),
@@ -47,31 +51,16 @@ pub(super) async fn answer(
     let prove = |op| hashed(op, split_hash(name), true);
     match (method, section) {
         (_, "keys") if query.lists => match name {
-            "" => keys::list(keys).await,
+            "" => keys::list(source, folder).await,
             _ => Err(unsupported("listing some keys; list transit/keys")),
         },
-        ("GET", "keys") => keys::read(keys, findable(&stored(name))?).await,
+        ("GET", "keys") => keys::read(source, folder, findable(&stored(name))?).await,
         ("GET", "export") => match name.strip_prefix("public-key/").map(split_version) {
-            Some((name, wanted)) => keys::export(keys, findable(&stored(name))?, wanted).await,
+            Some((name, wanted)) => {
+                keys::export(source, folder, findable(&stored(name))?, wanted).await
+            }
             None => Err(unknown()),
         },
-        ("DELETE", "keys") => keys::delete(keys, &stored(name)).await,
-        ("POST", "keys") => match name.rsplit_once('/') {
-            Some((name, "rotate")) => keys::rotate(keys, &stored(name), &fields).await,
-            Some((name, "config")) => keys::configure(keys, &stored(name), fields).await,
-            Some((
-                _,
-                "trim"
-                | "import"
-                | "import_version"
-                | "csr"
-                | "set-certificate"
-                | "soft-delete"
-                | "soft-delete-restore",
-            )) => Err(unknown()),
-            _ => keys::create(keys, &stored(name), fields).await,
-        },
-        ("POST", "restore") => keys::restore(keys, name, fields).await,
         ("POST", "encrypt") => run(KeyOp::Encrypt, name).await,
         ("POST", "decrypt") => run(KeyOp::Decrypt, name).await,
         ("POST", "rewrap") => run(KeyOp::Rewrap, name).await,
@@ -108,7 +97,7 @@ fn split_version(path: &str) -> (&str, Versions) {
     }
 }
 
-fn unknown() -> super::Failure {
+pub fn unknown() -> Failure {
     unsupported(
         "this request; keys come in by transit/restore or `kedge keys import`, and are never exported or trimmed",
     )

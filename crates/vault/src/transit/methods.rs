@@ -2,7 +2,7 @@
 
 use kedge_client::{KeyOp, Kind, Method, Padding, Sha};
 
-use crate::vault::{
+use crate::{
     answer::{Failure, invalid, unsupported},
     fields::Fields,
 };

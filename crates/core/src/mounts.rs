@@ -1,11 +1,21 @@
-//! The paths at which an agent serves Vault's engines, and which of the app's names each one shows.
+//! The paths at which Vault's engines are served, and which of the app's names each one shows.
 
-use std::str::FromStr;
+use std::{fmt, str::FromStr};
 
-use anyhow::{Result, bail, ensure};
-use kedge_core::limits::check_name;
+use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+use crate::{
+    error::{Code, Error},
+    limits::check_name,
+};
+
+/// Each request looks through them.
+const MAX_MOUNTS: usize = 256;
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumString,
+)]
+#[strum(serialize_all = "lowercase")]
 pub enum Engine {
     Kv1,
     Kv2,
@@ -13,7 +23,7 @@ pub enum Engine {
 }
 
 /// `PATH=ENGINE[:FOLDER]`.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mount {
     /// It ends with a slash.
     pub path: String,
@@ -22,30 +32,26 @@ pub struct Mount {
     pub folder: String,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mounts(Vec<Mount>);
 
 impl FromStr for Mount {
-    type Err = anyhow::Error;
+    type Err = Error;
 
-    fn from_str(text: &str) -> Result<Self> {
+    fn from_str(text: &str) -> Result<Self, Error> {
         let (path, rest) = text.split_once('=').unwrap_or((text, ""));
         let (engine, folder) = rest.split_once(':').unwrap_or((rest, ""));
-        let engine = match engine {
-            "kv1" => Engine::Kv1,
-            "kv2" => Engine::Kv2,
-            "transit" => Engine::Transit,
-            _ => bail!("give PATH=kv1, PATH=kv2 or PATH=transit, and after that perhaps :FOLDER"),
-        };
+        let why = "give PATH=kv1, PATH=kv2 or PATH=transit, and after that perhaps :FOLDER";
+        let engine = (engine.parse()).map_err(|_| Error::new(Code::Invalid, why))?;
         let as_folder = |text: &str| {
             let name = text.trim_matches('/');
             check_name(name).map(|()| format!("{name}/"))
         };
         let path = as_folder(path)?;
-        ensure!(
+        require(
             !path.starts_with("sys/") && !path.starts_with("auth/"),
-            "as in Vault, nothing can be mounted under sys/ or auth/"
-        );
+            || "as in Vault, nothing can be mounted under sys/ or auth/".into(),
+        )?;
         let folder = Some(folder).filter(|it| !it.is_empty()).map(as_folder);
         let folder = folder.transpose()?.unwrap_or_default();
         Ok(Self {
@@ -64,7 +70,7 @@ impl Mount {
 
 impl Mounts {
     /// There is `secret/` unless another mount has secrets, and `transit/` unless another has keys.
-    pub fn new(mut mounts: Vec<Mount>) -> Result<Self> {
+    pub fn new(mut mounts: Vec<Mount>) -> Result<Self, Error> {
         for usual in ["secret=kv2", "transit=transit"] {
             let usual: Mount = usual.parse()?;
             let displaces =
@@ -73,22 +79,39 @@ impl Mounts {
                 mounts.push(usual);
             }
         }
-        for (at, one) in mounts.iter().enumerate() {
-            for other in &mounts[..at] {
+        let mounts = Self(mounts);
+        mounts.check().map(|()| mounts)
+    }
+
+    /// For those that were decoded.
+    pub fn check(&self) -> Result<(), Error> {
+        require(self.0.len() <= MAX_MOUNTS, || {
+            "there are at most 256 mounts".into()
+        })?;
+        for (at, one) in self.0.iter().enumerate() {
+            require(one.to_string().parse::<Mount>()? == *one, || {
+                format!("{one} is no mount")
+            })?;
+            for other in &self.0[..at] {
                 let (a, b) = (&other.path, &one.path);
                 let nest = |a: &str, b: &str| a.starts_with(b) || b.starts_with(a);
-                ensure!(
-                    !nest(a, b),
-                    "the mounts {a} and {b} overlap; as in Vault, none may be under another"
-                );
+                require(!nest(a, b), || {
+                    format!(
+                        "the mounts {a} and {b} overlap; as in Vault, none may be under another"
+                    )
+                })?;
                 // Vault keeps them apart, so a write to one must not replace what the other has.
-                ensure!(
+                require(
                     one.has_keys() != other.has_keys() || !nest(&one.folder, &other.folder),
-                    "the mounts {a} and {b} would share names; give each a folder of its own, as in PATH=kv2:FOLDER"
-                );
+                    || {
+                        format!(
+                            "the mounts {a} and {b} would share names; give each a folder of its own, as in PATH=kv2:FOLDER"
+                        )
+                    },
+                )?;
             }
         }
-        Ok(Self(mounts))
+        Ok(())
     }
 
     pub fn all(&self) -> &[Mount] {
@@ -106,15 +129,38 @@ impl Mounts {
     }
 }
 
+/// As `--mount` takes it.
+impl fmt::Display for Mount {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}={}", self.path.trim_end_matches('/'), self.engine)?;
+        match self.folder.strip_suffix('/') {
+            Some(folder) => write!(f, ":{folder}"),
+            None => Ok(()),
+        }
+    }
+}
+
+impl fmt::Display for Mounts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&Vec::from_iter(self.0.iter().map(Mount::to_string)).join(" "))
+    }
+}
+
+fn require(holds: bool, why: impl Fn() -> String) -> Result<(), Error> {
+    holds
+        .then_some(())
+        .ok_or_else(|| Error::new(Code::Invalid, why()))
+}
+
 #[test]
 fn no_two_mounts_have_a_path_or_a_name_in_common() {
     let paths = |line: &str| {
         let mounts = Mounts::new(
             line.split_whitespace()
                 .map(str::parse)
-                .collect::<Result<_>>()?,
+                .collect::<Result<_, _>>()?,
         )?;
-        anyhow::Ok(String::from_iter(mounts.0.into_iter().map(|it| it.path)))
+        Ok::<_, Error>(String::from_iter(mounts.0.into_iter().map(|it| it.path)))
     };
     assert_eq!(paths("").unwrap(), "secret/transit/");
     assert_eq!(paths("/kv/=kv1").unwrap(), "kv/transit/");

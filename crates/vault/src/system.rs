@@ -1,34 +1,26 @@
 //! What Vault's clients ask before they use a mount.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use hyper::{StatusCode, http::request::Parts};
 use kedge_api::{Response, render};
+use kedge_core::mounts::{Engine, Mount, Mounts};
 use serde_json::{Map, Value, json};
-use tokio::time::timeout;
 
 use super::{
     answer::{self, Answer, Failure, invalid, unsupported},
     fields::Fields,
-    mounts::{Engine, Mount, Mounts},
 };
-use crate::backend::Backend;
 
 /// Clients choose their requests by it. From this release on, Vault's KV v2 has patches and subkeys.
 const VERSION: &str = "1.10.0+kedge";
 
-/// Longer than a new agent's first lease takes, and within the second for which probes wait.
-const HEALTH_PATIENCE: Duration = Duration::from_millis(600);
-
-/// As in Vault, these need no token.
-pub(crate) fn is_public(head: &Parts) -> bool {
-    matches!(
-        head.uri.path().trim_end_matches('/'),
-        "/v1/sys/health" | "/v1/sys/seal-status" | "/v1/sys/init" | "/v1/sys/leader"
-    )
-}
-
-pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: &str) -> Answer {
+pub(super) async fn answer(
+    is_ready: impl Future<Output = bool>,
+    head: &Parts,
+    method: &str,
+    path: &str,
+) -> Answer {
     Ok(match (method, path.trim_end_matches('/')) {
         ("GET", "sys/init") => render::json(&json!({"initialized": true})),
         ("GET", "sys/leader") => render::json(&json!({
@@ -41,9 +33,7 @@ pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: 
             "performance_standby_last_remote_wal": 0,
         })),
         ("GET", "sys/health" | "sys/seal-status") => {
-            // An agent that the cluster does not serve is of as much use as a sealed Vault.
-            let asked = backend.client.ready();
-            let is_sealed = !matches!(timeout(HEALTH_PATIENCE, asked).await, Ok(Ok(_)));
+            let is_sealed = !is_ready.await;
             match path.starts_with("sys/health") {
                 true => render::with_status(health_status(head, is_sealed)?, health(is_sealed)),
                 false => seal_status(is_sealed),
@@ -120,7 +110,7 @@ pub(super) fn of_mounts(mounts: &Mounts, method: &str, path: &str, fields: Field
         _ => {
             let paths = Vec::from_iter(mounts.all().iter().map(|it| &it.path[..])).join(" and ");
             Err(unsupported(&format!(
-                "this request; it has the mounts {paths}, and only its option --mount changes that"
+                "this request; it has the mounts {paths}, which only the option --mount of `kedge agent` or `kedge vault open` changes"
             )))
         }
     }

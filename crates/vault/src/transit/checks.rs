@@ -1,21 +1,22 @@
 //! Uses that take a second look, since Vault's clients leave something open.
 
-use kedge_client::{Client, Code, Error, KeyOp, KeyUse, Kind, Padding, Sha, Used};
+use kedge_client::{Code, Error, KeyOp, KeyUse, Kind, Padding, Sha, Used};
 use kedge_core::named::{rsa_public, split_context, to_vaults};
 use num_bigint::BigUint;
 
 use super::methods::Choice;
+use crate::{Source, source};
 
 pub(super) type Results = Vec<Result<Used, Error>>;
 
 /// Of any uses of one key.
 pub(super) async fn run(
-    client: &Client,
+    source: &impl Source,
     choice: Choice,
     uses: &[KeyUse],
 ) -> Result<Results, Error> {
-    let mut results = with_any_padding(client, choice, uses).await?;
-    refuse_what_vault_cannot_open(client, uses, &mut results).await?;
+    let mut results = with_any_padding(source, choice, uses).await?;
+    refuse_what_vault_cannot_open(source, uses, &mut results).await?;
     // cosign stores no version, and takes it to be 1. A new key's first may have leapt.
     let assume_one = failed(uses, &results, Code::Invalid, |it| {
         it.op.is_check() && it.version == 1
@@ -23,14 +24,14 @@ pub(super) async fn run(
     let Some(&place) = assume_one.first() else {
         return Ok(results);
     };
-    let versions = client.key(&uses[place].key).await?.versions;
+    let versions = source::key(source, &uses[place].key).await?.versions;
     let Some(first) = versions.first().filter(|it| it.number > 1) else {
         return Ok(results);
     };
     let again = assume_one
         .iter()
         .map(|it| uses[*it].clone().at(first.number));
-    let again = with_any_padding(client, choice, &Vec::from_iter(again)).await?;
+    let again = with_any_padding(source, choice, &Vec::from_iter(again)).await?;
     // A mismatch is no verdict, since a version 1 that is lost may have made the proof.
     for (place, result) in assume_one.into_iter().zip(again).filter(|it| it.1.is_ok()) {
         results[place] = result;
@@ -39,7 +40,7 @@ pub(super) async fn run(
 }
 
 async fn refuse_what_vault_cannot_open(
-    client: &Client,
+    source: &impl Source,
     uses: &[KeyUse],
     results: &mut Results,
 ) -> Result<(), Error> {
@@ -52,7 +53,7 @@ async fn refuse_what_vault_cannot_open(
         // The usual ciphertext shows by its length that the key need not be read.
         let may_be_rsa = Kind::ALL.iter().any(|it| it.rsa_bytes() == Some(length));
         if asked.op == KeyOp::Encrypt && may_be_rsa && kind.is_none() {
-            kind = Some(client.key_state(&asked.key).await?.kind);
+            kind = Some(source::key_state(source, &asked.key).await?.kind);
         }
         let why = match asked.op {
             KeyOp::Encrypt if kind.is_some_and(Kind::is_rsa) => {
@@ -76,22 +77,22 @@ async fn refuse_what_vault_cannot_open(
 }
 
 async fn with_any_padding(
-    client: &Client,
+    source: &impl Source,
     choice: Choice,
     uses: &[KeyUse],
 ) -> Result<Results, Error> {
-    let mut results = client.use_keys(uses.into()).await?;
+    let mut results = source::use_keys(source, uses.into()).await?;
     if choice.takes_pkcs1 {
-        retry(client, uses, &mut results, |_| Padding::Pkcs1).await?;
+        retry(source, uses, &mut results, |_| Padding::Pkcs1).await?;
     }
     if choice.takes_any_salt && !mismatches(uses, &results).is_empty() {
-        let info = client.key(&uses[0].key).await?;
+        let info = source::key(source, &uses[0].key).await?;
         let salted = |it: &KeyUse| {
             let public = info.version(it.version)?.public_key.as_ref()?;
             salt_length(public, it.method.hash.unwrap_or_default(), &it.extra).map(Padding::PssSalt)
         };
         // If none is found, the version may just have been retired, which the cluster then says.
-        retry(client, uses, &mut results, |it| {
+        retry(source, uses, &mut results, |it| {
             salted(it).unwrap_or(Padding::Pss)
         })
         .await?;
@@ -117,7 +118,7 @@ fn mismatches(uses: &[KeyUse], results: &Results) -> Vec<usize> {
 }
 
 async fn retry(
-    client: &Client,
+    source: &impl Source,
     uses: &[KeyUse],
     results: &mut Results,
     padding: impl Fn(&KeyUse) -> Padding,
@@ -131,7 +132,10 @@ async fn retry(
         tokio::task::yield_now().await;
     }
     if !again.is_empty() {
-        for (place, result) in places.into_iter().zip(client.use_keys(again).await?) {
+        for (place, result) in places
+            .into_iter()
+            .zip(source::use_keys(source, again).await?)
+        {
             results[place] = result;
         }
     }

@@ -5,7 +5,7 @@ use rand::Rng as _;
 use serde_json::json;
 use sha2::{Digest as _, Sha224, Sha256, Sha384, Sha512};
 
-use crate::vault::{
+use crate::{
     answer::{self, Answer, Failure, invalid, unsupported},
     fields::Fields,
 };

@@ -5,13 +5,13 @@
 use bytes::Bytes;
 use kedge_core::{log::ValueKind, query::History};
 
-pub(crate) fn read(history: &History) -> Option<ValueKind> {
+pub fn read(history: &History) -> Option<ValueKind> {
     let mut kinds = [ValueKind::Plain, ValueKind::JsonObject].into_iter();
     kinds.find(|it| history.labels.last() == Some(&byte(*it)))
 }
 
 /// New labels, with the mark that the old ones had.
-pub(crate) fn keep(labels: &Bytes, history: &History) -> Bytes {
+pub fn keep(labels: &Bytes, history: &History) -> Bytes {
     read(history).map_or_else(|| labels.clone(), |kind| marked(labels, kind))
 }
 

@@ -1,0 +1,99 @@
+//! One client's secrets and keys, as a server reaches them.
+
+use bytes::Bytes;
+use kedge_client::{Code, Error, KeyInfo, KeyState, KeyUse, Page, Used};
+use kedge_core::{
+    mounts::Mount,
+    named::KeyUses,
+    query::{Found, History, Query, Values},
+};
+
+use crate::{Fields, answer::Answer};
+
+/// A request that would change a secret, a key or a setting.
+pub struct Change<'a> {
+    pub mount: &'a Mount,
+    /// `PUT` has become `POST`.
+    pub method: &'a str,
+    /// Within the mount.
+    pub path: &'a str,
+    pub fields: Fields,
+}
+
+pub trait Source: Sync {
+    fn get(&self, name: &str) -> impl Future<Output = Result<Bytes, Error>> + Send;
+
+    /// One page of the secrets that a read would find.
+    fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> impl Future<Output = Result<Page, Error>> + Send;
+
+    fn query(&self, query: Query) -> impl Future<Output = Result<Found, Error>> + Send;
+
+    /// For a read of values, which may come from a cache.
+    fn values(
+        &self,
+        name: &str,
+        values: Values,
+    ) -> impl Future<Output = Result<Option<History>, Error>> + Send {
+        history(self, name, values)
+    }
+
+    fn change(&self, change: Change<'_>) -> impl Future<Output = Answer> + Send;
+
+    /// For the first encryption under a name. It fails with [`Code::VersionMismatch`] if the key exists.
+    fn make_key(&self, name: &str) -> impl Future<Output = Result<(), Error>> + Send;
+}
+
+/// The part of an answer that a query of its kind always gets.
+macro_rules! find {
+    ($source:expr, $query:expr, $kind:path) => {
+        match $source.query($query).await? {
+            $kind(found) => found,
+            _ => unreachable!("an answer is of its query's kind"),
+        }
+    };
+}
+pub(crate) use find;
+
+pub(crate) async fn history(
+    source: &(impl Source + ?Sized),
+    name: &str,
+    values: Values,
+) -> Result<Option<History>, Error> {
+    let name = name.into();
+    Ok(find!(
+        source,
+        Query::History { name, values },
+        Found::History
+    ))
+}
+
+pub(crate) async fn key(source: &impl Source, name: &str) -> Result<KeyInfo, Error> {
+    Ok(find!(source, Query::Key(name.into()), Found::Key))
+}
+
+pub(crate) async fn key_if_any(source: &impl Source, name: &str) -> Result<Option<KeyInfo>, Error> {
+    match key(source, name).await {
+        Err(error) if error.code == Code::NotFound => Ok(None),
+        found => found.map(Some),
+    }
+}
+
+pub(crate) async fn key_state(source: &impl Source, name: &str) -> Result<KeyState, Error> {
+    Ok(find!(source, Query::KeyState(name.into()), Found::Key).state)
+}
+
+pub(crate) async fn use_keys(
+    source: &impl Source,
+    uses: Vec<KeyUse>,
+) -> Result<Vec<Result<Used, Error>>, Error> {
+    let results = find!(
+        source,
+        Query::Use(KeyUses { uses, seen: (0, 0) }),
+        Found::Used
+    );
+    Ok(results.into_iter().map(|it| Ok(it?)).collect())
+}
