@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use kedge_client::{Config, Credential, Profile, Trust};
+use kedge_core::trust::TrustRoot;
 use kedge_server::files::{ClientCaKey, Stored};
 use kedge_server::x509::{Ca, ClientGrant};
 use rand::seq::IndexedRandom;
@@ -25,7 +26,7 @@ pub struct Access {
     pub nodes: Arc<[KeyNode]>,
     replicas: Vec<Site>,
     subnet: Option<Subnet>,
-    trust: Arc<Trust>,
+    root: TrustRoot,
     roots: Arc<RootCertStore>,
     ca: Ca,
 }
@@ -50,7 +51,7 @@ impl Access {
             nodes: nodes.into(),
             replicas,
             subnet,
-            trust: Trust::new(&root)?,
+            root,
             roots: Arc::new(roots),
             ca: Ca::for_clients(&ClientCaKey::read(&folder.join("client-ca.key"))?.0),
         })
@@ -93,12 +94,13 @@ impl Access {
         Ok(Config {
             region: Some(instance.region.clone()),
             source: instance.source,
-            ..Config::new(
-                seeds,
-                self.trust.clone(),
-                Credential::from_pem(&instance.pem)?,
-            )
+            ..Config::new(seeds, self.trust()?, Credential::from_pem(&instance.pem)?)
         })
+    }
+
+    /// As a new process has it. Clients that shared one would also share the petition key, and the list of nodes.
+    pub fn trust(&self) -> Result<Arc<Trust>> {
+        Ok(Trust::new(&self.root)?)
     }
 
     /// A plain HTTP client of these nodes.

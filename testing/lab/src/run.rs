@@ -41,6 +41,7 @@ impl Options {
             drop_silent_above: workload.drop_silent_above.map(|it| it.get().into()),
             regions: workload.regions.clone(),
             round_trip_ms: workload.round_trips()?,
+            shim: strikes.iter().any(|it| it.fault.action.needs_shim()),
             power_loss: has(Action::PowerLoss),
             threads: self.server_threads,
             seed: workload.seed,
@@ -58,8 +59,8 @@ impl Options {
 pub fn run(workload: &Workload, options: &Options) -> Result<Report> {
     let strikes = faults::plan(workload);
     let reserved = (workload.toll.map(|it| Reserved::new(it, &strikes))).transpose()?;
-    let cores = match workload.toll {
-        Some(toll) => toll.node_cores.get(),
+    let cores = match workload.toll.and_then(|it| it.node_cores) {
+        Some(cores) => cores.get(),
         None => std::thread::available_parallelism()?.get(),
     };
     let shared = NonZeroUsize::new((cores / workload.nodes).clamp(1, MAX_DEFAULT_THREADS));
@@ -69,7 +70,7 @@ pub fn run(workload: &Workload, options: &Options) -> Result<Report> {
         ..options.spec(workload, &strikes)?
     };
     let mut cluster = Cluster::prepare(spec)?;
-    let tolled = reserved.map(|it| it.connect(&cluster)).transpose()?;
+    let tolled = reserved.map(|it| it.connect(&mut cluster)).transpose()?;
     let report = step(&format!("Started {} key nodes", workload.nodes), || {
         cluster.boot()
     })
@@ -102,8 +103,8 @@ fn drive(
     // On a whole second, so that the seconds of the report are those of the workload.
     let start = (record::now() + SECOND / 4).next_multiple_of(SECOND);
     let before = cpu_s(injector.cluster(), &load);
-    let packets = injector.cluster().folder().join("packets.csv");
-    let counting = (levied.as_ref()).map(|it| it.count(start, workload.seconds() as u64, packets));
+    let folder = injector.cluster().folder().to_owned();
+    let counting = (levied.as_ref()).map(|it| it.count(start, workload.seconds() as u64, folder));
     load.start(start)?;
     injector.run(start, workload.seconds())?;
     load.wait()?;
@@ -117,7 +118,7 @@ fn drive(
     timeline.windows = workload.windows(start);
     read_back(&mut load, &mut timeline);
     if let Some((levied, counting)) = levied.as_ref().zip(counting) {
-        counting.join().expect("counting does not panic")?;
+        timeline.queues = counting.join().expect("counting does not panic")?;
         levied.observe(cluster, &mut timeline);
     }
     drop(load);

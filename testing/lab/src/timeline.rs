@@ -26,6 +26,8 @@ pub struct Timeline {
     /// While a toll was charged: the sequencer's terms that ended, and the key nodes that stopped serving.
     pub terms_ended: Option<u32>,
     pub nodes_stopped: Option<u32>,
+    /// The seconds in which a packet waited long in some key node's tunnel.
+    pub queues: Vec<Span>,
     /// Servers that ended without being told to.
     pub crashes: Vec<String>,
     pub servers: Vec<ServerUsage>,

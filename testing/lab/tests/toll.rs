@@ -37,6 +37,34 @@ fn packets_that_cost_more_than_a_core_has_make_requests_late() {
     assert!(dear < 0.6, "{dear}");
 }
 
+#[test]
+#[ignore = "needs root and /dev/net/tun"]
+fn the_wire_carries_out_a_partition_and_a_small_tunnel_is_blamed_for_its_queue() {
+    let folder = tempfile::tempdir().unwrap();
+    let report = |tunnel_us: u32, rest: &str| {
+        let workload = format!(
+            "name = 'toll'\nnodes = 1\nregistries = 1\napps = 3\nclients = 20\nsecrets = 3\n\
+             toll = {{ tunnel = {{ us = {tunnel_us}, packets = 999, clients_only = true }} }}\n\
+             [[phase]]\nseconds = 4\nget_per_s = 100\n{rest}"
+        );
+        fs::write(folder.path().join("w.toml"), workload).unwrap();
+        let mut lab = Command::new(env!("CARGO_BIN_EXE_kedge-lab"));
+        let output = lab.current_dir(&folder).args(["run", "w.toml", "--json"]);
+        serde_json::from_slice::<Value>(&output.output().unwrap().stdout).unwrap()
+    };
+    let cut = report(1, "[[fault]]\nat_s = 1\ndo = 'partition'\ntarget = 'all'");
+    let first = &cut["causes"][0];
+    assert!(
+        first["when"] == "as a fault began" && first["with_queue"] == 0,
+        "{cut}"
+    );
+    let jammed = report(10_000, "derive_per_s = 100");
+    assert!(
+        jammed["causes"][0]["with_queue"].as_u64() > Some(100),
+        "{jammed}"
+    );
+}
+
 fn figure_of_a_plain_flood(name: &str) -> f64 {
     let mut lab = Command::new(env!("CARGO_BIN_EXE_kedge-lab"));
     lab.args(["run", "../workloads/toll/plain-3x.toml", "--json"]);

@@ -1,6 +1,7 @@
 //! The checker: reads what clients recorded, looks for broken promises, and measures each `[expect]` figure.
 
 mod answers;
+mod causes;
 mod late;
 mod print;
 mod report;
@@ -15,6 +16,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 
 use self::answers::Answers;
+pub use self::causes::Cause;
 pub use self::late::{FaultSummary, Lateness};
 pub use self::report::{ClassSummary, Figure, Promise, Report, Violation, WindowSummary};
 use self::waits::{Class, Waits};
@@ -193,6 +195,8 @@ impl Checker {
                 as u64,
             late: all.requests - all.on_time,
             avoidable_late,
+            causes: causes::of(timeline, &waits),
+            back_on_time_s: causes::back_on_time_s(timeline, &waits),
             faults,
             clock_error_ms: clock_error as f64 / 1000.0,
             windows: timeline

@@ -60,13 +60,18 @@ impl fmt::Display for Report {
             "{} were late, {} of them avoidably.",
             self.late, self.avoidable_late
         )?;
-        for row in self.classes.iter().filter(|row| row.late_starting > 0) {
+        if !self.causes.is_empty() {
+            writeln!(f, "{:<52}late  with a queue  load lagged", "")?;
+        }
+        for it in &self.causes {
+            let what = format!("{} clients in {}, {}", it.clients, it.region, it.when);
+            let (late, queued, lagged) = (it.late, it.with_queue, it.with_lagging_load);
+            writeln!(f, "  {what:<46}{late:>8}{queued:>14}{lagged:>13}")?;
+        }
+        if let Some(seconds) = self.back_on_time_s {
             writeln!(
                 f,
-                "Of {} late {}s, {} were made before their client's first answer.",
-                row.requests - row.on_time,
-                row.class,
-                row.late_starting
+                "99% were on time from {seconds:.1} s after the last fault."
             )?;
         }
         if self.clock_error_ms > 0.0 {

@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::Serialize;
 
+use super::causes::Cause;
 use super::late::FaultSummary;
 use super::waits::Tally;
 use crate::record::ClientKind;
@@ -29,6 +30,9 @@ pub struct Report {
     pub late_with_lagging_load: u64,
     /// The late requests that were made while the promises allowed an answer.
     pub avoidable_late: u64,
+    pub causes: Vec<Cause>,
+    /// From the last fault's end until 99% were on time in every second.
+    pub back_on_time_s: Option<f64>,
     pub faults: Vec<FaultSummary>,
     /// The most by which the check widened a request's interval, either way, for the clocks.
     pub clock_error_ms: f64,

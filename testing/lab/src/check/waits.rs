@@ -217,6 +217,17 @@ impl Waits {
             .map(|classes| classes[0].0.0 * SECOND)
     }
 
+    /// The end of the last second in which the cluster did not serve.
+    pub fn serving_for_good(&self) -> Option<Micros> {
+        let all = Vec::from_iter(&self.by_second);
+        let fell_short = |classes: &&[(_, &Tally)]| {
+            let spare = |it: &Tally| it.on_time as f64 - SERVING_SHARE * it.requests as f64;
+            classes.iter().map(|it| spare(it.1)).sum::<f64>() < 0.0
+        };
+        let last = all.chunk_by(|a, b| a.0.0 == b.0.0).rfind(fell_short)?;
+        Some((last[0].0.0 + 1) * SECOND)
+    }
+
     /// The longest time for which a write waited and none at all was answered.
     pub fn write_outage_s(&self, apart: &[Span]) -> Option<f64> {
         let answers = &self.write_answers;

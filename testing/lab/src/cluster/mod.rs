@@ -51,7 +51,7 @@ pub use self::server::{Id, Server};
 use self::server::{PORT, Place};
 pub use self::spec::{Machine, Spec};
 use crate::host::disk;
-use crate::host::network::{Rule, Subnet};
+use crate::host::network::{Cuts, Rule, Subnet};
 use crate::host::process::{Group, find_program, raise_file_limit};
 use crate::host::routes::Routes;
 use crate::host::scratch::Scratch;
@@ -72,6 +72,7 @@ pub struct Cluster {
     group: Arc<Group>,
     machine: Option<Machine>,
     routes: Option<Routes>,
+    cuts: Option<Cuts>,
     harms: Vec<Vec<Rule>>,
     revoked: Vec<observe::Revoked>,
     reference: OnceLock<Reference>,
@@ -147,6 +148,7 @@ impl Cluster {
             group: Arc::new(Group::new()?),
             machine: None,
             routes: None,
+            cuts: None,
             harms: Vec::new(),
             revoked: Vec::new(),
             reference: OnceLock::new(),

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use rayon::prelude::*;
 
 use super::{Cluster, Id};
-use crate::host::network::{Harm, Rule};
+use crate::host::network::{Cuts, Harm, Rule};
 use crate::host::proxy::{Flow, Links};
 
 /// Names some harm that lasts until [`Cluster::mend`].
@@ -36,12 +36,17 @@ impl Cluster {
     /// The rules are in force when this returns.
     pub fn harm(&mut self, rules: impl IntoIterator<Item = Rule>) -> Result<Harmed> {
         ensure!(
-            self.spec.hostile || self.routes.is_some(),
+            self.spec.hostile || self.routes.is_some() || self.cuts.is_some(),
             "network faults need hostile hosts"
         );
         self.harms.push(rules.into_iter().collect());
         self.sync_proxies()?;
         Ok(Harmed(self.harms.len() - 1))
+    }
+
+    /// For a wire that carries out the partitions, in place of hostile hosts.
+    pub(crate) fn cuts(&mut self) -> Cuts {
+        self.cuts.get_or_insert_default().clone()
     }
 
     pub fn mend(&mut self, harmed: Harmed) -> Result<()> {
@@ -82,13 +87,15 @@ impl Cluster {
 
     fn sync_proxies(&mut self) -> Result<Vec<(Ipv4Addr, Links)>> {
         let rules = || self.harms.iter().flatten();
+        let cut = rules().filter(|rule| rule.harm == Harm::Cut);
+        let cut = cut.flat_map(|Rule { from, to, .. }| {
+            from.iter()
+                .flat_map(move |&from| to.iter().map(move |&to| (from, to)))
+        });
         if let Some(routes) = &mut self.routes {
-            routes.cut(rules().filter(|rule| rule.harm == Harm::Cut).flat_map(
-                |Rule { from, to, .. }| {
-                    from.iter()
-                        .flat_map(move |&from| to.iter().map(move |&to| (from, to)))
-                },
-            ))?;
+            routes.cut(cut)?;
+        } else if let Some(cuts) = &self.cuts {
+            *cuts.write() = cut.collect();
         }
         let servers = self.servers.par_iter_mut();
         servers

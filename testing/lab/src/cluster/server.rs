@@ -120,7 +120,7 @@ impl Server {
             return Ok(server);
         }
         server.configure(spec, machine.is_none())?;
-        if spec.hostile || machine.is_some_and(|it| it.needs_shim) {
+        if spec.hostile || spec.shim {
             server.shim = Some(Shim::new(&server.folder, spec.power_loss)?);
         }
         if spec.hostile {
@@ -241,7 +241,7 @@ impl Server {
             .is_some_and(|process| !process.has_ended())
     }
 
-    /// Its clocks, and whether its disk is full. Panics without [`Spec::hostile`].
+    /// Its clocks, and whether its disk is full. Panics without [`Spec::hostile`] or [`Spec::shim`].
     pub fn shim(&mut self) -> &mut Shim {
         self.shim.as_mut().expect("the cluster has hostile hosts")
     }

@@ -22,6 +22,8 @@ pub struct Spec {
     pub round_trip_ms: Vec<Vec<f64>>,
     /// Without hostile hosts nothing stands between the processes, and only process and disk faults work.
     pub hostile: bool,
+    /// Faults of clocks and of full disks work even without hostile hosts.
+    pub shim: bool,
     /// Tracks unsynced writes for [`Server::cut_power`], which slows each write.
     pub power_loss: bool,
     /// For each server's connections; `None` leaves the choice to the server.
@@ -46,6 +48,7 @@ impl Spec {
             regions: vec!["local".into()],
             round_trip_ms: Vec::new(),
             hostile: true,
+            shim: false,
             power_loss: false,
             threads: NonZeroUsize::new(1),
             seed: 0,
@@ -89,6 +92,5 @@ pub struct Machine {
     pub gives_orders: bool,
     /// And one as the app that abuses.
     pub abuses: bool,
-    pub needs_shim: bool,
     pub needs_routes: bool,
 }

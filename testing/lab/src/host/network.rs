@@ -4,8 +4,10 @@
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, TcpListener};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 /// The addresses of one cluster.
@@ -21,6 +23,9 @@ pub struct Rule {
     pub to: BTreeSet<Ipv4Addr>,
     pub harm: Harm,
 }
+
+/// The senders and receivers between which a wire loses every packet.
+pub type Cuts = Arc<RwLock<BTreeSet<(Ipv4Addr, Ipv4Addr)>>>;
 
 /// Shares are of the chunks that the proxy reads, each about one TLS record.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

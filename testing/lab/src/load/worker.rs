@@ -149,7 +149,7 @@ impl Worker {
             return Ok(());
         }
         let first_request = |position| async move {
-            let (app, caller) = self.caller(position, true);
+            let (app, caller) = self.caller(position, true)?;
             self.insist(
                 &caller,
                 app,
@@ -177,7 +177,7 @@ impl Worker {
                 if scheduled.afresh && workload.new_identities {
                     self.replace(scheduled.client)?;
                 }
-                let (app, caller) = self.caller(scheduled.client, scheduled.afresh);
+                let (app, caller) = self.caller(scheduled.client, scheduled.afresh)?;
                 let stage = self.stage(scheduled.client, scheduled.afresh);
                 let region = self.clients.borrow()[scheduled.client].region;
                 let worker = self.clone();
@@ -447,7 +447,7 @@ impl Worker {
     }
 
     /// A client and its app. Afresh, it has no connection and no lease.
-    fn caller(&self, position: usize, afresh: bool) -> (u32, Caller) {
+    fn caller(&self, position: usize, afresh: bool) -> Result<(u32, Caller)> {
         let Member {
             app,
             config,
@@ -457,17 +457,17 @@ impl Worker {
         let next = match (caller.take(), config) {
             (Some(caller), _) if !afresh => caller,
             (Some(Caller::Plain(plain)), _) => plain.afresh().into(),
-            (_, config) => Caller::Library(start(
-                config
-                    .clone()
-                    .expect("a library client has a configuration"),
-            )),
+            (_, config) => {
+                let (mut config, login) = config.clone().context("it has no configuration")?;
+                config.trust = self.access.trust()?;
+                Caller::Library(start(config, login))
+            }
         };
-        (*app, caller.insert(next).clone())
+        Ok((*app, caller.insert(next).clone()))
     }
 }
 
-fn start((config, login): (Config, Option<Login>)) -> Client {
+fn start(config: Config, login: Option<Login>) -> Client {
     let Some(login) = login else {
         return Client::new(config);
     };

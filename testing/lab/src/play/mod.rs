@@ -200,14 +200,11 @@ impl Player<'_> {
         if !self.checks() {
             seat.fetch(&self.out.join(CLUSTER))?;
         }
-        let needs =
-            |wanted: fn(Action) -> bool| self.strikes.iter().any(|it| wanted(it.fault.action));
         let machine = Machine {
             host: self.me.into(),
             gives_orders: self.checks(),
             abuses: self.abuses(),
-            needs_shim: needs(Action::needs_shim),
-            needs_routes: needs(Action::is_partition),
+            needs_routes: self.strikes.iter().any(|it| it.fault.action.is_partition()),
         };
         let mut cluster = Cluster::join(spec, &self.cast.sites, machine)?;
         seat.meet()?;

@@ -8,6 +8,8 @@ mod wire;
 
 use std::fmt::Write as _;
 use std::io;
+use std::net::Ipv4Addr;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -17,21 +19,25 @@ use anyhow::{Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use self::packet::Counts;
+use self::tunnel::Passed;
 use self::wire::{Machine, Wire};
 use crate::cluster::{Cluster, Id};
 use crate::faults::Strike;
 use crate::record::{self, Micros, SECOND};
-use crate::timeline::Timeline;
+use crate::timeline::{Span, Timeline};
 use crate::workload::{Action, Toll};
 
 /// For clients that have just connected to make their spare sessions, so that the run is not one of handshakes.
 const SETTLING: Duration = Duration::from_secs(5);
+/// A queue that can make a request late.
+const LONG_QUEUE: Duration = Duration::from_millis(40);
 
 /// The cores that are set aside for servers. The lab and its load keep the rest.
 pub struct Reserved {
     toll: Toll,
     nodes: Vec<usize>,
     replicas: Vec<usize>,
+    rest: CpuSet,
 }
 
 pub struct Tolled {
@@ -41,6 +47,8 @@ pub struct Tolled {
 
 pub struct Levied {
     wire: Arc<Wire>,
+    /// Each key node's name, region and address.
+    nodes: Vec<(Id, usize, Ipv4Addr)>,
     term: u32,
     stops: Vec<usize>,
 }
@@ -51,12 +59,14 @@ impl Reserved {
         for action in strikes.iter().map(|strike| strike.fault.action) {
             use Action::*;
             ensure!(
-                matches!(action, Kill | Restart | Pause | Slow | Abuse),
-                "with a [toll], a fault is kill, restart, pause, slow or abuse, not {action}"
+                !matches!(action, Add | Clone | TamperNetwork | RedirectNetwork),
+                "{action} does not work with a [toll]"
             );
         }
         let mut rest = sched_getaffinity(None)?;
-        let wanted = toll.node_cores.get() + toll.replica_cores.get();
+        let [for_nodes, for_replicas] =
+            [toll.node_cores, toll.replica_cores].map(|it| it.map_or(0, NonZeroUsize::get));
+        let wanted = for_nodes + for_replicas;
         ensure!(
             rest.count() as usize > wanted,
             "the [toll] gives the servers {wanted} cores, and the load needs one more at least"
@@ -67,23 +77,27 @@ impl Reserved {
         sched_setaffinity(None, &rest)?;
         wire::enter_private_network()?;
         Ok(Self {
-            replicas: nodes.split_off(toll.node_cores.get()),
+            replicas: nodes.split_off(for_nodes),
             nodes,
+            rest,
             toll,
         })
     }
 
     /// Before the servers start.
-    pub fn connect(&self, cluster: &Cluster) -> Result<Tolled> {
+    pub fn connect(&self, cluster: &mut Cluster) -> Result<Tolled> {
         let (mut machines, mut places) = (Vec::new(), Vec::new());
         for (servers, cores, toll_us) in [
             (cluster.nodes(), &self.nodes, self.toll.node_us),
             (cluster.replicas(), &self.replicas, self.toll.replica_us),
         ] {
             for (number, &id) in servers.iter().enumerate() {
-                let mut own = CpuSet::new();
-                let shared_out = cores[number % cores.len()..].iter().step_by(servers.len());
-                shared_out.for_each(|&core| own.set(core));
+                let mut own = self.rest;
+                if let Some(first) = number.checked_rem(cores.len()) {
+                    own.clear();
+                    let shared_out = cores[first..].iter().step_by(servers.len());
+                    shared_out.for_each(|&core| own.set(core));
+                }
                 places.push((id, own));
                 machines.push(Machine {
                     ip: cluster[id].ip,
@@ -95,7 +109,7 @@ impl Reserved {
                 });
             }
         }
-        let wire = Wire::start(machines, cluster.spec.round_trip_ms.clone())?;
+        let wire = Wire::start(machines, cluster.spec.round_trip_ms.clone(), cluster.cuts())?;
         Ok(Tolled { wire, places })
     }
 }
@@ -108,8 +122,10 @@ impl Tolled {
             cluster[id].confine(cores);
         }
         self.wire.levy()?;
+        let node = |id| (id, cluster[id].region, cluster[id].ip);
         Ok(Levied {
             wire: self.wire,
+            nodes: cluster.nodes().into_iter().map(node).collect(),
             term: term(cluster),
             stops: stops(cluster),
         })
@@ -117,21 +133,42 @@ impl Tolled {
 }
 
 impl Levied {
-    /// Writes the packets of each second to a CSV file, once those seconds have passed.
-    pub fn count(&self, start: Micros, seconds: u64, file: PathBuf) -> JoinHandle<io::Result<()>> {
-        let wire = self.wire.clone();
+    /// Writes the packets of each second to `packets.csv` and `tunnels.csv`, once those seconds have passed.
+    /// Returns the seconds with a long queue.
+    pub fn count(
+        &self,
+        start: Micros,
+        seconds: u64,
+        folder: PathBuf,
+    ) -> JoinHandle<io::Result<Vec<Span>>> {
+        let (wire, nodes) = (self.wire.clone(), self.nodes.clone());
         thread::spawn(move || {
             let counts_until = |second: u64| {
                 let wait = (start + second * SECOND).saturating_sub(record::now());
                 thread::sleep(Duration::from_micros(wait));
-                wire.take_counts().0.map(|count| count.to_string())
+                let passed = |&(id, region, ip)| Some((id, region, wire.take_passed(ip)?));
+                let passed = Vec::from_iter(nodes.iter().filter_map(passed));
+                (wire.take_counts().0.map(|it| it.to_string()), passed)
             };
             counts_until(0);
             let mut csv = format!("second,{}\n", Counts::NAMES.join(","));
+            let mut tunnels = format!("second,node,region,{}\n", Passed::NAMES);
+            let mut queues = Vec::new();
             for second in 0..seconds {
-                _ = writeln!(csv, "{second},{}", counts_until(second + 1).join(","));
+                let (counts, passed) = counts_until(second + 1);
+                _ = writeln!(csv, "{second},{}", counts.join(","));
+                for (id, region, passed) in &passed {
+                    _ = writeln!(tunnels, "{second},{id},{region},{passed}");
+                }
+                if passed.iter().any(|it| it.2.longest_wait >= LONG_QUEUE) {
+                    let from = start + second * SECOND;
+                    let to = Some(from + SECOND);
+                    queues.push(Span { from, to });
+                }
             }
-            std::fs::write(file, csv)
+            std::fs::write(folder.join("packets.csv"), csv)?;
+            std::fs::write(folder.join("tunnels.csv"), tunnels)?;
+            Ok(queues)
         })
     }
 

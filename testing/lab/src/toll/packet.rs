@@ -50,6 +50,14 @@ impl Packet {
             bytes: bytes.into(),
         })
     }
+
+    pub fn is_tcp(&self) -> bool {
+        self.tcp_flags.is_some()
+    }
+
+    pub fn is_dial(&self) -> bool {
+        self.tcp_flags.is_some_and(|it| it & (SYN | ACK) == SYN)
+    }
 }
 
 impl Counts {
@@ -81,8 +89,8 @@ impl Counts {
             }
             ([None, Some(true)], _) => Count::ToReplicas,
             ([None, Some(false)], None) => Count::DatagramsToNodes,
-            ([None, Some(false)], Some(flags)) => {
-                self.0[Count::Dials as usize] += u64::from(flags & (SYN | ACK) == SYN);
+            ([None, Some(false)], Some(_)) => {
+                self.0[Count::Dials as usize] += u64::from(packet.is_dial());
                 Count::TcpToNodes
             }
         };

@@ -3,6 +3,7 @@
 //! It only works out when a core of its own would have finished each packet, so it needs none.
 
 use std::collections::VecDeque;
+use std::fmt;
 use std::time::{Duration, Instant};
 
 use crate::workload;
@@ -13,14 +14,39 @@ pub struct Tunnel<T> {
     queue: VecDeque<(Instant, T)>,
 }
 
+/// What came to one tunnel in some stretch of time.
+#[derive(Default)]
+pub struct Passed {
+    pub datagrams_in: u64,
+    pub datagrams_out: u64,
+    pub tcp: u64,
+    /// They are among the TCP packets too.
+    pub dials: u64,
+    pub lost: u64,
+    pub longest_wait: Duration,
+}
+
+impl Passed {
+    pub const NAMES: &str = "datagrams_in,datagrams_out,tcp,dials,lost,longest_wait_ms";
+}
+
+impl fmt::Display for Passed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (came, left) = (self.datagrams_in, self.datagrams_out);
+        let (tcp, dials, lost) = (self.tcp, self.dials, self.lost);
+        let wait = self.longest_wait.as_millis();
+        write!(f, "{came},{left},{tcp},{dials},{lost},{wait}")
+    }
+}
+
 impl<T> Tunnel<T> {
     pub fn new(size: workload::Tunnel) -> Self {
         let queue = VecDeque::new();
         Self { size, queue }
     }
 
-    /// Gives the packet back if it has no room.
-    pub fn enter(&mut self, packet: T, now: Instant) -> Result<(), T> {
+    /// Returns how long the packet will take, or gives it back if there is no room.
+    pub fn enter(&mut self, packet: T, now: Instant) -> Result<Duration, T> {
         let passed = self.queue.partition_point(|(at, _)| *at <= now);
         if self.queue.len() - passed >= self.size.packets.get() {
             return Err(packet);
@@ -28,7 +54,7 @@ impl<T> Tunnel<T> {
         let free_at = self.queue.back().map_or(now, |(at, _)| now.max(*at));
         let passes_at = free_at + Duration::from_micros(self.size.us.into());
         self.queue.push_back((passes_at, packet));
-        Ok(())
+        Ok(passes_at - now)
     }
 
     pub fn leave(&mut self, now: Instant) -> Option<T> {
@@ -38,14 +64,11 @@ impl<T> Tunnel<T> {
 
 #[test]
 fn it_passes_packets_at_its_pace_and_loses_those_that_find_it_full() {
-    let (us, packets, now) = (1000, 3.try_into().unwrap(), Instant::now());
-    let (mut tunnel, ms) = (
-        Tunnel::new(workload::Tunnel { us, packets }),
-        Duration::from_millis(1),
-    );
+    let mut tunnel = Tunnel::new(toml::from_str("us = 1000\npackets = 3").unwrap());
+    let (now, ms) = (Instant::now(), Duration::from_millis(1));
     let entered = [1, 2, 3, 4].map(|it| tunnel.enter(it, now));
-    assert_eq!(entered, [Ok(()), Ok(()), Ok(()), Err(4)]);
-    assert_eq!(tunnel.enter(5, now + ms), Ok(()));
+    assert_eq!(entered, [Ok(ms), Ok(2 * ms), Ok(3 * ms), Err(4)]);
+    assert_eq!(tunnel.enter(5, now + ms), Ok(3 * ms));
     let left = [0, 2, 2, 2, 4, 4].map(|after| tunnel.leave(now + after * ms));
     assert_eq!(left, [None, Some(1), Some(2), None, Some(3), Some(5)]);
 }

@@ -18,8 +18,9 @@ use rustix::thread::{CpuSet, UnshareFlags, sched_setaffinity};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 use super::packet::{Counts, Packet};
-use super::tunnel::Tunnel;
-use crate::host::{network::regions, routes::ip};
+use super::tunnel::{Passed, Tunnel};
+use crate::host::network::{Cuts, regions};
+use crate::host::routes::ip;
 use crate::workload;
 
 const DEVICE: &str = "wire";
@@ -50,6 +51,7 @@ pub struct Wire {
     device: SyncDevice,
     cards: HashMap<Ipv4Addr, Card>,
     round_trip_ms: Vec<Vec<f64>>,
+    cuts: Cuts,
     /// By delay, with when each packet arrives.
     in_flight: Mutex<BTreeMap<Duration, VecDeque<(Instant, Packet)>>>,
     is_levied: AtomicBool,
@@ -61,6 +63,7 @@ struct Card {
     incoming: Mutex<VecDeque<Packet>>,
     outgoing: Mutex<VecDeque<Packet>>,
     tunnel: Option<Mutex<Tunnel<(Way, Packet)>>>,
+    passed: Mutex<Passed>,
 }
 
 #[derive(Clone, Copy)]
@@ -79,13 +82,18 @@ pub fn enter_private_network() -> Result<()> {
 
 impl Wire {
     /// Packets are delayed from now on, but are free until [`Self::levy`].
-    pub fn start(machines: Vec<Machine>, round_trip_ms: Vec<Vec<f64>>) -> Result<Arc<Self>> {
+    pub fn start(
+        machines: Vec<Machine>,
+        round_trip_ms: Vec<Vec<f64>>,
+        cuts: Cuts,
+    ) -> Result<Arc<Self>> {
         let card = |machine: Machine| {
             let card = Card {
                 tunnel: machine.tunnel.map(|size| Tunnel::new(size).into()),
                 machine,
                 incoming: Mutex::default(),
                 outgoing: Mutex::default(),
+                passed: Mutex::default(),
             };
             (card.machine.ip, card)
         };
@@ -93,6 +101,7 @@ impl Wire {
             device: divert_loopback().context("cannot set up a TUN device for the [toll]")?,
             cards: machines.into_iter().map(card).collect(),
             round_trip_ms,
+            cuts,
             in_flight: Mutex::default(),
             is_levied: AtomicBool::new(false),
             counts: Mutex::default(),
@@ -106,7 +115,7 @@ impl Wire {
     pub fn levy(self: &Arc<Self>) -> Result<()> {
         let mut places = Vec::new();
         for Card { machine, .. } in self.cards.values() {
-            if !places.contains(&machine.cores) {
+            if !machine.toll.is_zero() && !places.contains(&machine.cores) {
                 places.push(machine.cores);
             }
         }
@@ -123,6 +132,12 @@ impl Wire {
     /// Since the last call.
     pub fn take_counts(&self) -> Counts {
         std::mem::take(&mut self.counts.lock())
+    }
+
+    /// Since the last call, if that server has a tunnel.
+    pub fn take_passed(&self, server: Ipv4Addr) -> Option<Passed> {
+        let card = self.cards.get(&server).filter(|it| it.tunnel.is_some())?;
+        Some(std::mem::take(&mut card.passed.lock()))
     }
 
     /// `step` returns whether it has more to do at once.
@@ -215,12 +230,33 @@ impl Wire {
         [packet.from, packet.to].map(|end| Some(self.card_at(end)?.machine.is_replica))
     }
 
+    fn goes_round(&self, card: &Card, packet: &Packet) -> bool {
+        match card.machine.tunnel {
+            Some(tunnel) => tunnel.clients_only && self.ends(packet).iter().all(Option::is_some),
+            None => card.machine.toll.is_zero(),
+        }
+    }
+
     fn enqueue(&self, card: &Card, way: Way, packet: Packet) {
         let lose = |packet| self.counts.lock().add_lost(self.ends(&packet));
         let mut queue = match (&card.tunnel, way) {
+            _ if self.goes_round(card, &packet) => return self.pass_on(way, packet),
             (Some(tunnel), _) => {
-                let entered = tunnel.lock().enter((way, packet), Instant::now());
-                return entered.unwrap_or_else(|(_, packet)| lose(packet));
+                let passed = &mut *card.passed.lock();
+                passed.dials += u64::from(packet.is_dial());
+                *match way {
+                    _ if packet.is_tcp() => &mut passed.tcp,
+                    Way::In => &mut passed.datagrams_in,
+                    Way::Out => &mut passed.datagrams_out,
+                } += 1;
+                match tunnel.lock().enter((way, packet), Instant::now()) {
+                    Ok(wait) => passed.longest_wait = passed.longest_wait.max(wait),
+                    Err((_, packet)) => {
+                        passed.lost += 1;
+                        lose(packet);
+                    }
+                }
+                return;
             }
             (None, Way::In) => card.incoming.lock(),
             (None, Way::Out) => card.outgoing.lock(),
@@ -232,6 +268,9 @@ impl Wire {
     }
 
     fn launch(&self, packet: Packet) {
+        if self.cuts.read().contains(&(packet.from.0, packet.to.0)) {
+            return;
+        }
         self.counts.lock().add_sent(self.ends(&packet), &packet);
         let round_trip_ms = regions(packet.from.0, packet.to.0)
             .and_then(|(a, b)| self.round_trip_ms.get(a)?.get(b).copied());

@@ -78,13 +78,14 @@ pub struct Workload {
 }
 
 /// What each packet costs a server before it can read or drop it, and how many cores the servers of a kind share.
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
+/// Without a number, they share the load's.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Toll {
     pub node_us: u16,
-    pub node_cores: NonZeroUsize,
+    pub node_cores: Option<NonZeroUsize>,
     pub replica_us: u16,
-    pub replica_cores: NonZeroUsize,
+    pub replica_cores: Option<NonZeroUsize>,
     /// Takes the place of each key node's card.
     pub tunnel: Option<Tunnel>,
 }
@@ -96,6 +97,9 @@ pub struct Tunnel {
     pub us: u16,
     /// The most that it holds.
     pub packets: NonZeroUsize,
+    /// The servers' own packets go round it. They don't shrink with a fleet, so they would fill a small model's tunnel.
+    #[serde(default)]
+    pub clients_only: bool,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]

@@ -239,3 +239,36 @@ fn machines_that_disagree_on_a_target_still_give_a_report() {
     let report = report([at(0, 50, put(0), written(1))], &timeline, &[]);
     assert!(report.faults[0].what.contains("disagreed"));
 }
+
+#[test]
+fn late_requests_are_sorted_by_whose_they_were_and_what_went_on() {
+    let refused = [20, 101, 102, 118, 135];
+    let record = |turn| match refused.contains(&turn) {
+        true => at(turn * 100, 50, put(turn), Answer::Refused),
+        false => at(turn * 100, 50, put(turn), written(turn + 1)),
+    };
+    let mut records = Vec::from_iter((0..200).map(record));
+    records[118].stage = Stage::Starting;
+    let (from, to) = (START + 10 * SECOND, START + 12 * SECOND);
+    let timeline = Timeline {
+        faults: vec![crate::timeline::Struck {
+            what: "pause".into(),
+            victims: Vec::new(),
+            from,
+            to,
+            served: Vec::new(),
+        }],
+        queues: vec![Span { from, to: Some(to) }],
+        ..Timeline::default()
+    };
+    let report = report(records, &timeline, &[]);
+    let causes = (report.causes.iter()).map(|it| (it.clients, it.when, it.late, it.with_queue));
+    let expected = [
+        ("settled", "before any fault", 1, 0),
+        ("settled", "as a fault began", 2, 2),
+        ("settled", "after a fault", 1, 0),
+        ("new", "during a fault", 1, 1),
+    ];
+    assert_eq!(Vec::from_iter(causes), expected);
+    assert_eq!(report.back_on_time_s, Some(2.0));
+}
