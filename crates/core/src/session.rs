@@ -195,9 +195,10 @@ pub struct DiskReport {
     /// That of `anchored`.
     #[serde(with = "since_4")]
     pub applied: Option<Header>,
-    /// In the place of `tip`, if some records are damaged. Several such disks may have all between them.
+    /// In the place of `tip`, if some records are damaged: several such disks may have all between them. Beside it,
+    /// the latest stored write that its chain leaves out. `tip` may be only a copy of that, or of its start.
     #[serde(with = "since_4")]
-    pub damaged_tip: Option<Header>,
+    pub other_tip: Option<Header>,
     /// The newest generation of keys that it was read with.
     #[serde(with = "since_4")]
     pub key_generation: Option<u32>,

@@ -106,7 +106,11 @@ impl World {
         (machines.into_iter()).for_each(|it| self.end_all(it, Ending::PowerLoss));
     }
 
-    fn set_disk_delay(&mut self, machines: impl IntoIterator<Item = MachineId>, delay: Duration) {
+    pub(crate) fn set_disk_delay(
+        &mut self,
+        machines: impl IntoIterator<Item = MachineId>,
+        delay: Duration,
+    ) {
         (machines.into_iter()).for_each(|it| self.machines[it].disk_delay = delay);
     }
 

@@ -81,8 +81,11 @@ impl Node {
                     tip: (ledger.store.has_all_records()).then(|| ledger.tip_header().clone()),
                     term_ends: fence.term_ends.get_or_insert_with(read).1.clone(),
                     applied_version: Some(ledger.store.applied().version),
-                    damaged_tip: (!ledger.store.has_all_records())
-                        .then(|| ledger.tip_header().clone()),
+                    other_tip: match ledger.store.has_all_records() {
+                        // † A copy has the higher term, and would hide the original.
+                        true => ledger.outranked_write().cloned(),
+                        false => Some(ledger.tip_header().clone()),
+                    },
                     applied: Some(ledger.store.applied().clone()),
                     key_generation,
                 })
@@ -97,7 +100,7 @@ impl Node {
                     term_ends: Vec::new(),
                     applied_version: None,
                     applied: None,
-                    damaged_tip: None,
+                    other_tip: None,
                     key_generation,
                 })
             }

@@ -24,6 +24,12 @@ impl<'a> Chain<'a> {
         disk.tip.as_ref().map(|tip| Self { disk, tip })
     }
 
+    /// Another on the same disk, with writes of an earlier term.
+    pub fn outranked(&self) -> Option<Self> {
+        let tip = self.disk.other_tip.as_ref().filter(|it| *it != self.tip)?;
+        Some(Self { tip, ..*self })
+    }
+
     /// The height at which it leaves `term` and all before it, if the node can tell.
     pub fn end_of(&self, term: u64) -> Option<u64> {
         let mut ends = self.disk.term_ends.iter();

@@ -3,6 +3,7 @@
 
 mod absent;
 mod admins;
+mod copies;
 mod dropped;
 mod evidence;
 mod extents;
@@ -137,7 +138,7 @@ impl Inquiry {
     pub fn holders(&self, state: &State) -> Vec<NodeId> {
         let is_holder = |it: &&Witness| {
             let disk = it.disk.as_ref();
-            let tip = disk.and_then(|it| it.tip.as_ref().or(it.damaged_tip.as_ref()));
+            let tip = disk.and_then(|it| it.tip.as_ref().or(it.other_tip.as_ref()));
             tip.is_some_and(|tip| tip.height >= state.stored().max(1))
                 && (state.view.seat_of_node(&it.node))
                     .is_none_or(|it| state.view.slots[&it].state != SlotState::Member)

@@ -63,7 +63,7 @@ pub fn offered(world: &mut World) -> Vec<usize> {
 fn only_nodes_with_a_whole_state_are_offered() {
     for damaged in 0..3 {
         let mut world = parted_by(|it| it.must(create(&["later"])), 20);
-        world.nodes[damaged].damaged_tip = world.nodes[damaged].tip.take();
+        world.nodes[damaged].other_tip = world.nodes[damaged].tip.take();
         let offered = offered(&mut world);
         assert!(!offered.contains(&damaged), "{damaged}");
         assert_eq!(offered.len(), if damaged == 2 { 1 } else { 2 });
@@ -88,7 +88,7 @@ fn a_node_from_before_the_parting_can_be_kept_if_no_other_is_whole() {
     (node.view, node.tip, node.applied) = disk;
     world.reboot(0);
     for damaged in 1..3 {
-        world.nodes[damaged].damaged_tip = world.nodes[damaged].tip.take();
+        world.nodes[damaged].other_tip = world.nodes[damaged].tip.take();
         world.reboot(damaged);
     }
     assert_eq!(offered(&mut world), [0]);
@@ -132,7 +132,7 @@ fn so_too_of_the_nodes_with_a_history_that_was_given_up() {
         accept_loss(&mut world);
         world.stop_nodes([0]);
         (1..3).for_each(|it| drop(world.reboot(it)));
-        world.nodes[damaged].damaged_tip = world.nodes[damaged].tip.take();
+        world.nodes[damaged].other_tip = world.nodes[damaged].tip.take();
         assert_eq!(offered(&mut world), [3 - damaged]);
     }
 }

@@ -150,7 +150,7 @@ fn a_shown_loss_names_the_block_of_its_version_or_none() {
 fn nodes_that_all_have_damaged_records_get_one_chance_to_pool_them() {
     let (mut world, head) = at_rest();
     for node in &mut world.nodes {
-        node.damaged_tip = node.tip.take();
+        node.other_tip = node.tip.take();
     }
     let order = world.recovery(|_| {});
     stays_pending(&mut world, &order, "--accept-loss");

@@ -6,6 +6,7 @@ mod appeals;
 mod beacon;
 mod branches;
 mod confirms;
+mod copies;
 mod custody;
 mod deposits;
 mod descent;

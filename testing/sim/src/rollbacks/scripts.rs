@@ -1,6 +1,7 @@
 //! Set disasters, under the same oracle and admin. Unlike a seed, each stays what it is when the protocol changes.
 
 mod clients;
+mod copies;
 mod foundings;
 mod given_up;
 mod hearing;

@@ -57,7 +57,8 @@ impl Review<'_> {
             self.has_disk(it) && it.tip().is_some_and(|tip| tip.height > 0 || is_unwritten)
         };
         self.require_one_history(choice)?;
-        let chains = self.chains(choice, &evidence, has_data);
+        let mut chains = self.chains(choice, &evidence, has_data);
+        let doubt_of_copies = self.prefer_originals(&mut chains, &evidence, choice.view);
         let member = || self.new_member(&chains, self.inquiry.keep?);
         self.require_survivor(&chains, choice, member().is_some())?;
         let is_vouched = self.require_members(
@@ -80,7 +81,7 @@ impl Review<'_> {
                 } => (term, head.height, version),
             };
             let earlier = chain.iter().flat_map(|it| &it.disk.term_ends);
-            let earlier = earlier.filter(|it| it.height <= height).copied();
+            let earlier = (earlier.copied()).filter(|it| it.height <= height && it.term <= term);
             // One with an empty disk has shown nothing, and may get its old disk back.
             let heard = self.panel.witnesses.values().filter(|it| it.view.is_some());
             let heard = heard.map(|it| it.node);
@@ -121,7 +122,7 @@ impl Review<'_> {
             self.risk_of_rivals(choice),
             self.risk_of_a_leaver(&verdict),
             risk_of_loss(&verdict, tip),
-            doubt,
+            doubt.or(doubt_of_copies),
             self.risk_of_the_absent(choice),
         ];
         for risk in risks.into_iter().flatten() {
@@ -452,7 +453,7 @@ impl Review<'_> {
         let damaged = disks.filter_map(|disk| {
             Some(Chain {
                 disk,
-                tip: disk.damaged_tip.as_ref()?,
+                tip: disk.other_tip.as_ref().filter(|_| disk.tip.is_none())?,
             })
         });
         let damaged = Vec::from_iter(damaged);
@@ -636,7 +637,7 @@ impl Review<'_> {
 
     /// † The registry saw that term's branch end on probation. It may have gone back since, so every node must bear
     /// that out: one that has shown a block to a client has marked it first.
-    fn was_never_anchored(&self, term: u64) -> bool {
+    pub(super) fn was_never_anchored(&self, term: u64) -> bool {
         let state = self.cx.state();
         let bears_it_out = |node| {
             let witness = self

@@ -264,7 +264,7 @@ impl World {
             blocks: Vec::new(),
             unproven: None,
             keying: None,
-            damaged_tip: None,
+            other_tip: None,
             script: Script::default(),
         });
         self.reboot(number);

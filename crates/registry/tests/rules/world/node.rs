@@ -26,7 +26,7 @@ pub struct Node {
     /// Kept across boots, as on a disk.
     pub view: Option<SignedView>,
     pub tip: Option<Header>,
-    pub damaged_tip: Option<Header>,
+    pub other_tip: Option<Header>,
     pub term_ends: Vec<TermEnd>,
     /// Reported in place of the last head that it has heard of.
     pub applied: Option<Head>,
@@ -387,7 +387,7 @@ impl Node {
             term_ends: self.term_ends.clone(),
             applied_version: Some(applied.as_ref().map_or(0, |it| it.version)),
             applied,
-            damaged_tip: self.damaged_tip.clone(),
+            other_tip: self.other_tip.clone(),
             key_generation: None,
         };
         ToRegistry::Fenced(Box::new(Fenced {
