@@ -22,7 +22,7 @@ The time-out also lost the write that it was built to keep, if its holder was th
 | Has answered the roll call, and has a tail or is yet to open its store | Yes, running or not |
 | Has not answered *this* leader | Yes. Before, a sequencer showed that "some leader has heard enough", so a roll of the replicas forgot a holder that had stopped |
 | Lacks nothing that most members, which have run on, lack too | No: that is the arithmetic |
-| Says that its log can't be read | No. That is its own word, and a host could as well empty the disk. A reviewing model objected: the node says so after five failed opens, which is a time-out, and the disk may still have the write. Waiting would make every failed disk in a power cut need the admins. It is a known issue until that is settled |
+| Can't open its store | Yes, unless its log can be read and has nothing more. At first it was [given up after 5 s](bugs/an-unreadable-log-was-given-up.md) |
 | Is named in `node remove --accept-loss` | No |
 | Is under the standing excuse | Only while it runs. Its store gets 15 s from when *most* stores are open, so slow disks all round give nobody up |
 

@@ -158,6 +158,9 @@ pub struct Fenced {
     /// As [`Links::was_paused`].
     #[serde(with = "crate::format::since_6")]
     pub was_paused: bool,
+    /// If its store fails to open, and its log can be read: the highest version in that.
+    #[serde(with = "crate::format::since_7")]
+    pub highest_stored: Option<u64>,
 }
 
 impl Fenced {
@@ -171,6 +174,7 @@ impl Fenced {
             disk: None,
             unproven: None,
             keying: None,
+            highest_stored: None,
             was_paused: false,
         }
     }
@@ -223,6 +227,9 @@ pub enum ToNode {
     /// Sent to each attested node that talks to the registry during a recovery.
     Fence {
         attempt: Nonce,
+        /// Whether the admins have given up no member's writes.
+        #[serde(with = "crate::format::since_7")]
+        keeps_all: bool,
     },
     /// That attempt is over, or is not known.
     Unfence {
@@ -256,7 +263,7 @@ pub struct Links {
     #[serde(with = "crate::format::since_6")]
     pub was_paused: bool,
     /// After a cold start: the highest version in the blocks that it has stored above the head. The registry may have
-    /// anchored those, and forgotten it.
+    /// anchored those, and forgotten it. From an unchecked sender it is only a bound, and `None` says nothing.
     #[serde(with = "since_6")]
     pub tail_version: Option<u64>,
 }

@@ -63,13 +63,19 @@ pub(crate) enum Finished {
         result: Result<(), DiskError>,
     },
     Reread,
-    Opened(Result<Opened, DiskError>),
+    Opened(Result<Opened, Unopened>),
     Synced(SyncDone),
     Maintained(Maintained),
     Tidied,
     CatchUp(Outcome),
     Recalled(Recalled),
     Packed(Box<PackedBatch>),
+}
+
+pub(crate) struct Unopened {
+    pub error: DiskError,
+    /// `None` if the log itself can't be read.
+    pub highest_stored: Option<u64>,
 }
 
 pub(crate) struct Opened {
@@ -151,11 +157,15 @@ impl Job {
                             .filter_map(|header| store.block(&header.head().hash))
                             .collect();
                         Opened {
-                            disk,
+                            disk: disk.clone(),
                             store: Box::new(store),
                             key_count: keys.len(),
                             blocks,
                         }
+                    })
+                    .map_err(|error| Unopened {
+                        error,
+                        highest_stored: kedge_store::highest_stored(&*disk, &keys).ok(),
                     }),
             ),
             Work::Reread(read) => {

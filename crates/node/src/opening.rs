@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kedge_store::{DiskError, Tolerate};
 
-use crate::context::Context;
+use crate::{context::Context, job::Unopened};
 
 const RETRY: Duration = Duration::from_secs(1);
 /// Tries after which a node goes on if a majority stores blocks without it.
@@ -26,7 +26,7 @@ pub(crate) struct Opening {
 }
 
 struct Failure {
-    error: DiskError,
+    cause: Unopened,
     retry_at: Duration,
     tries: u32,
     /// The height that a majority had stored at the last one.
@@ -35,17 +35,27 @@ struct Failure {
 
 impl Opening {
     pub fn error(&self) -> Option<&DiskError> {
-        (self.failure.as_ref().map(|it| &it.error)).or(self.obstacle.as_ref())
+        (self.failure.as_ref().map(|it| &it.cause.error)).or(self.obstacle.as_ref())
     }
 
-    /// `Some` if an open is to start now. `stored` is the height that a majority has stored.
-    pub fn start(&mut self, stored: u64, cx: &mut Context) -> Option<Tolerate> {
+    /// `Some` if an open is to start now. `stored` is the height that a majority has stored. A log is `needed` while
+    /// it may have the last copy of a write.
+    pub fn start(
+        &mut self,
+        stored: u64,
+        is_log_needed: bool,
+        cx: &mut Context,
+    ) -> Option<Tolerate> {
         if (self.failure.as_ref()).is_some_and(|it| !cx.due(it.retry_at)) {
             return None;
         }
         self.is_started = true;
         let has_whole_peer = self.sequenced_at.is_some_and(|at| cx.now < at + 5 * RETRY);
         Some(match &self.failure {
+            // † However long that takes. The store would open without those writes, and deny them.
+            Some(it) if is_log_needed && it.cause.highest_stored.is_none() => {
+                Tolerate::NoFailedReads
+            }
             Some(it) if it.tries >= TRIES_WITH_MAJORITY && stored > it.stored => {
                 Tolerate::AllFailedReads
             }
@@ -55,13 +65,13 @@ impl Opening {
         })
     }
 
-    pub fn on_failed(&mut self, error: DiskError, stored: u64, now: Duration) {
+    pub fn on_failed(&mut self, cause: Unopened, stored: u64, now: Duration) {
         if self.failure.is_none() {
-            tracing::warn!("cannot open its data, and tries again: {error}");
+            tracing::warn!("cannot open its data, and tries again: {}", cause.error);
         }
         self.is_started = false;
         self.failure = Some(Failure {
-            error,
+            cause,
             retry_at: now + RETRY,
             tries: (self.failure.as_ref()).map_or(1, |it| it.tries.saturating_add(1)),
             stored,
@@ -71,6 +81,11 @@ impl Opening {
     /// Whether it would go on without what it can't read, if a majority stored blocks.
     pub fn waits_for_a_majority(&self) -> bool {
         (self.failure.as_ref()).is_some_and(|it| it.tries >= TRIES_WITH_MAJORITY)
+    }
+
+    /// Of the log, if that could be read when the store last failed to open.
+    pub fn highest_stored(&self) -> Option<u64> {
+        self.failure.as_ref()?.cause.highest_stored
     }
 
     pub fn on_spread(&mut self, now: Duration) {

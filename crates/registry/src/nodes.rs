@@ -426,7 +426,8 @@ impl Registry {
             return true;
         }
         if let Some(attempt) = attempt.filter(|_| self.platform_of(&from).is_some()) {
-            self.tell(from, ToNode::Fence { attempt });
+            let keeps_all = self.state().keeps_all();
+            self.tell(from, ToNode::Fence { attempt, keeps_all });
         }
         let is_disputed = attempt.is_none() && self.state().is_disputed();
         match question.ask {

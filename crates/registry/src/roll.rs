@@ -9,6 +9,7 @@ use std::{
 
 use kedge_core::{
     ids::{IncarnationId, NodeId},
+    session::Links,
     view::{Slot, SlotState, View},
 };
 
@@ -24,8 +25,43 @@ pub(crate) struct Answer {
 /// What a member has last said of the blocks above the head.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Log {
-    Unread,
-    Read { tail_version: Option<u64> },
+    /// Its store is not open, or not checked. It may know that its log has no higher version.
+    Unread {
+        at_most: Option<u64>,
+    },
+    Read {
+        tail_version: Option<u64>,
+    },
+}
+
+impl Log {
+    fn of(links: &Links) -> Self {
+        match (links.is_unchecked, links.tail_version) {
+            (true, at_most) => Self::Unread { at_most },
+            (false, tail_version) => Self::Read { tail_version },
+        }
+    }
+
+    pub fn tail_version(self) -> Option<u64> {
+        match self {
+            Self::Read { tail_version } => tail_version,
+            Self::Unread { .. } => None,
+        }
+    }
+
+    pub fn has_none_above(self, version: u64) -> bool {
+        match self {
+            Self::Read { tail_version } => tail_version <= Some(version),
+            Self::Unread { at_most } => at_most.is_some_and(|it| it <= version),
+        }
+    }
+}
+
+struct Heard {
+    answer: Answer,
+    log: Log,
+    /// The last word of the unbroken process. A later boot may have another disk.
+    unbroken_log: Log,
 }
 
 /// The answers on the registry's present branch. None is on a disk.
@@ -33,7 +69,7 @@ pub(crate) enum Log {
 pub(crate) struct Roll {
     branch: u64,
     epoch: u64,
-    answers: BTreeMap<NodeId, (Answer, Log)>,
+    answers: BTreeMap<NodeId, Heard>,
     /// The epoch of each one's last answer, which shows what process gave it.
     answered_in: BTreeMap<NodeId, u64>,
     /// When this replica first found that enough had answered.
@@ -57,15 +93,22 @@ impl Roll {
     }
 
     /// From a node that has checked its memory and its log against the view of this epoch.
-    pub fn record(&mut self, node: NodeId, epoch: u64, answer: Answer, log: Log) {
+    pub fn record(&mut self, node: NodeId, process: IncarnationId, links: &Links) {
+        let (epoch, log) = (links.epoch, Log::of(links));
         if (self.branch..=self.epoch).contains(&epoch) {
             self.answered_in.insert(node, epoch);
-            let known = self.answers.entry(node).or_insert((answer, log));
-            (known.0.unbroken, known.1) = (known.0.unbroken.or(answer.unbroken), log);
-            if let Log::Read {
-                tail_version: Some(_),
-            } = log
-            {
+            let known = self.answers.entry(node).or_insert(Heard {
+                answer: Answer::default(),
+                log,
+                unbroken_log: log,
+            });
+            let unbroken = (known.answer.unbroken).or((!links.was_paused).then_some(process));
+            (known.answer.unbroken, known.log) = (unbroken, log);
+            // † Only the process that has run on can say that its node never stored a write.
+            if unbroken == Some(process) {
+                known.unbroken_log = log;
+            }
+            if log.tail_version().is_some() {
                 self.holders.insert(node);
             }
         }
@@ -82,7 +125,9 @@ impl Roll {
     }
 
     pub fn log_of(&self, node: &NodeId) -> Log {
-        self.answers.get(node).map_or(Log::Unread, |it| it.1)
+        self.answers
+            .get(node)
+            .map_or(Log::Unread { at_most: None }, |it| it.log)
     }
 
     pub fn has_no_tail(&self, node: &NodeId) -> bool {
@@ -91,23 +136,30 @@ impl Roll {
 
     /// Whether those whose answer `counts` are most members, or most of those that stay.
     pub fn has_quorum(&self, view: &View, counts: impl Fn(Log) -> bool) -> bool {
-        let has_answered = |it: &Slot| self.answers.get(&it.node).is_some_and(|it| counts(it.1));
+        let has_answered = |it: &Slot| self.answers.get(&it.node).is_some_and(|it| counts(it.log));
         are_most(members(view), has_answered)
             || are_most(members(view).filter(|it| !it.leaving), has_answered)
     }
 
     /// Whether most members have run on without storing this version, so that it was never acknowledged.
     pub fn disproves(&self, proven: &View, version: u64) -> bool {
-        let lacks_it =
-            |log| matches!(log, Log::Read { tail_version } if tail_version < Some(version));
+        let lacks_it = |log: Log| log.has_none_above(version.saturating_sub(1));
         has_majority_run_on(proven, |node| {
-            let known = self.answers.get(node).filter(|it| lacks_it(it.1));
-            known.map(|it| it.0)
+            let known = self
+                .answers
+                .get(node)
+                .filter(|it| lacks_it(it.unbroken_log));
+            known.map(|it| it.answer)
         })
     }
 
-    /// After a cold start.
-    pub fn unheard(
+    /// Whether so many have run on that the roll call can end without the rest.
+    pub fn is_shortened(&self, proven: &View) -> bool {
+        has_majority_run_on(proven, |node| self.answers.get(node).map(|it| it.answer))
+    }
+
+    /// After a cold start: the members that have a say, and have not answered.
+    pub fn silent(
         &self,
         state: &State,
         has_no_say: impl Fn(&NodeId, &View) -> bool,
@@ -116,8 +168,7 @@ impl Roll {
             return Vec::new();
         };
         unheard(proven, &state.view, |node| {
-            (self.answers.get(node).map(|it| it.0))
-                .or(has_no_say(node, proven).then(Answer::default))
+            (self.has_answered(node) || has_no_say(node, proven)).then(Answer::default)
         })
     }
 }

@@ -43,7 +43,7 @@ use std::{io, sync::Arc};
 
 pub use copy::{CopyReply, CopyRequest, Inquest, Pool, UnpackJob, Unpacked};
 pub use disk::{Disk, File, FsDisk, is_store_file, make_folder, set_aside};
-pub use glance::last_applied;
+pub use glance::{highest_stored, last_applied};
 pub use index::Queue;
 pub use kedge_core::frames::Which;
 use kedge_core::log::{Record, Space};

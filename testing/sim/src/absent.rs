@@ -92,7 +92,8 @@ fn a_member_that_cannot_read_its_log_answers_with_its_mark_unless_that_is_old() 
         world.machines[5].tampered_at = Some(world.now);
         world.boot_all(0..6);
         world.run_for(15 * SECOND)?;
-        assert_eq!(world.serving().1 >= 2, !is_old);
+        let (deriving, reading) = world.serving();
+        assert_eq!((deriving >= 2, reading), (!is_old, 0));
     }
     Ok(())
 }

@@ -407,7 +407,10 @@ impl Script {
     /// Starts a recovery, and returns the node's report.
     pub fn fence(&mut self) -> Fenced {
         let attempt = Nonce::default();
-        self.tell(ToNode::Fence { attempt });
+        self.tell(ToNode::Fence {
+            attempt,
+            keeps_all: true,
+        });
         self.admit(1);
         self.await_new(|output| match output {
             Output::Registry {

@@ -12,17 +12,23 @@ use super::{
     Node,
     role::{Fence, Role},
 };
-use crate::write::{ledger::Ledger, relay::Relay};
+use crate::{
+    opening::Opening,
+    write::{ledger::Ledger, relay::Relay},
+};
 
 const RETRY: Duration = Duration::from_millis(300);
 
 impl Node {
-    pub(super) fn on_fence(&mut self, attempt: Nonce, slot: u8) {
+    pub(super) fn on_fence(&mut self, attempt: Nonce, keeps_all: bool, slot: u8) {
         match &mut self.role {
-            Role::Fenced(fence) if fence.attempt == attempt => fence.slot = slot,
+            Role::Fenced(fence) if fence.attempt == attempt => {
+                (fence.keeps_all, fence.slot) = (keeps_all, slot)
+            }
             _ => {
                 self.role = Role::Fenced(Fence {
                     attempt,
+                    keeps_all,
                     slot,
                     next_report: Duration::ZERO,
                     term_ends: None,
@@ -126,6 +132,8 @@ impl Node {
             stamp,
             disk,
             was_paused: self.cx.was_paused(),
+            highest_stored: (self.disk.opening().and_then(Opening::highest_stored))
+                .filter(|_| fence.keeps_all && fence.has_keys),
         }));
         // † The replica that fenced it may be gone, and only an answer to this lifts the fence.
         let best = self.replicas.best(self.cx.now);

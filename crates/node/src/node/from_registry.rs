@@ -114,7 +114,7 @@ impl Node {
             ToNode::Carried(blocks) => self.on_carried(&blocks),
             ToNode::Handover(from, message) => self.on_handover(slot, from, message),
             ToNode::Idle(header) => self.on_idle(&header),
-            ToNode::Fence { attempt } => self.on_fence(attempt, slot),
+            ToNode::Fence { attempt, keeps_all } => self.on_fence(attempt, keeps_all, slot),
             ToNode::Unfence { attempt } => {
                 if matches!(&self.role, Role::Fenced(fence) if fence.attempt == attempt) {
                     self.role = Role::Follower;

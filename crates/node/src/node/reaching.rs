@@ -172,7 +172,8 @@ impl Node {
         self.send_links(answered);
     }
 
-    /// A node whose log can't be read answers the roll call with no links, so that it makes no majority.
+    /// A node whose log can't be read answers the roll call with no links, so that it makes no majority. Keys are
+    /// then served, and all else waits for that log.
     fn answer_by_the_mark(&mut self) {
         let stored = self.knowledge.stamp.stored;
         if self.may_vote()
@@ -195,7 +196,10 @@ impl Node {
             answered,
             is_unchecked: !self.disk.is_checked(),
             was_paused: self.cx.was_paused(),
-            tail_version: self.tail().version(),
+            tail_version: match self.disk.opening() {
+                Some(opening) => opening.highest_stored(),
+                None => self.tail().version(),
+            },
         };
         let replica = self.replicas.best(self.cx.now);
         self.cx.tell_registry(replica, ToRegistry::Links(links));

@@ -49,6 +49,7 @@ impl Role {
 
 pub(super) struct Fence {
     pub attempt: Nonce,
+    pub keeps_all: bool,
     pub slot: u8,
     pub next_report: Duration,
     /// Whether the registry has given this node its keys during this recovery.

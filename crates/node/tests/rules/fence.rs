@@ -42,7 +42,10 @@ fn a_fenced_node_asks_for_keys_and_shows_no_disk_until_it_has_them() {
     let mut script = Script::serving();
     (0..3).for_each(|slot| pong(&mut script, slot));
     let attempt = Nonce::default();
-    script.tell(ToNode::Fence { attempt });
+    script.tell(ToNode::Fence {
+        attempt,
+        keeps_all: true,
+    });
     script.pass(SECOND);
     assert!(reports(&script).count() > 1 && reports(&script).all(|it| it.1.disk.is_none()));
     assert!((script.outputs.iter()).any(|it| matches!(it, Output::Attest(_))));
@@ -66,6 +69,7 @@ fn a_store_that_was_opened_with_too_few_keys_is_read_again() {
     script.pass(SECOND);
     script.tell(ToNode::Fence {
         attempt: Nonce::default(),
+        keeps_all: true,
     });
     script.admit(2);
     script.pass(SECOND);
@@ -90,6 +94,7 @@ fn a_fenced_node_reports_to_another_replica_than_the_one_that_has_gone() {
     let mut script = Script::serving();
     let message = ToNode::Fence {
         attempt: Nonce::default(),
+        keeps_all: true,
     };
     script.handle(Event::Registry { slot: 2, message });
     script.handle(Event::ReplicaUnlinked { slot: 2 });
@@ -132,7 +137,10 @@ fn a_damaged_value_hides_no_block_from_a_recovery() {
 fn a_fenced_node_asks_another_replica_for_keys_when_one_is_silent() {
     let mut script = Script::serving();
     let attempt = Nonce::default();
-    script.tell(ToNode::Fence { attempt });
+    script.tell(ToNode::Fence {
+        attempt,
+        keeps_all: true,
+    });
     (0..3).for_each(|slot| pong(&mut script, slot));
     let mut asked = std::collections::BTreeSet::new();
     for _ in 0..20 {
@@ -151,7 +159,13 @@ fn a_fenced_node_asks_another_replica_for_keys_when_one_is_silent() {
         let Some(&silent) = asked.first() else {
             continue;
         };
-        let (slot, message) = ((silent + 1) % 3, ToNode::Fence { attempt });
+        let (slot, message) = (
+            (silent + 1) % 3,
+            ToNode::Fence {
+                attempt,
+                keeps_all: true,
+            },
+        );
         script.handle(Event::Registry { slot, message });
     }
     assert!(asked.len() > 1, "{asked:?}");

@@ -9,6 +9,7 @@ use kedge_core::{
     format::Format,
     ids::{IncarnationId, NodeId},
     status::Refusal,
+    view::Slot,
 };
 
 use super::{Census, Seated};
@@ -60,7 +61,11 @@ impl Census {
         {
             self.roll.ended_at = Some(now);
         }
-        if self.roll.opened_at.is_none() && self.roll.has_quorum(view, |it| it != Log::Unread) {
+        if self.roll.opened_at.is_none()
+            && self
+                .roll
+                .has_quorum(view, |it| matches!(it, Log::Read { .. }))
+        {
             self.roll.opened_at = Some(now);
         }
     }
@@ -75,12 +80,7 @@ impl Census {
 
     /// Whether it has told of a tail, and restarted since. It may be back with another disk.
     pub fn may_have_lost_its_tail(&self, state: &State, node: &NodeId) -> bool {
-        let has_told = matches!(
-            self.roll.log_of(node),
-            Log::Read {
-                tail_version: Some(_)
-            }
-        );
+        let has_told = self.roll.log_of(node).tail_version().is_some();
         state.is_on_probation() && has_told && !self.roll.has_present_answer(&state.view, node)
     }
 
@@ -94,32 +94,34 @@ impl Census {
             return Tails(Some(Vec::new()));
         };
         // † Whatever another leader has heard, this one does not know what those have stored.
-        let unheard = self.unheard(state);
-        let owed = members(&state.view).filter_map(|slot| {
+        let unheard = self.silent(state);
+        let is_awaited = |slot: &Slot, version| {
             let node = slot.node;
-            let version = match self.roll.log_of(&node) {
-                Log::Unread => ANY_VERSION,
-                Log::Read { tail_version } => tail_version?,
-            };
-            let is_moot = self.roll.disproves(proven, version)
-                || self.strangers.contains_key(&node)
-                || state.has_passed_over(&node)
-                || (version == ANY_VERSION && self.has_lost_its_log(&node));
+            let is_moot = self.strangers.contains_key(&node) || state.has_passed_over(&node);
             // † However long it takes, and whether or not it still runs.
             let is_awaited = match state.view.policy.excuses_absent {
                 true => self.deserves_courtesy(&node, version, now),
                 false => self.roll.has_answered(&node) || unheard.contains(&node),
             };
-            (is_awaited && !is_moot && !slot.accepts_loss).then_some((version, node))
+            is_awaited && !is_moot && !slot.accepts_loss
+        };
+        let logs = || members(&state.view).map(|it| (it, self.roll.log_of(&it.node)));
+        let told = logs().filter_map(|(slot, log)| {
+            let version = log.tail_version()?;
+            let is_owed = is_awaited(slot, version) && !self.roll.disproves(proven, version);
+            is_owed.then_some((version, slot.node))
         });
+        let told = Vec::from_iter(told);
+        let kept = (told.iter().map(|it| it.0)).fold(state.descent.version.least(), u64::max);
+        // † One that has run on may have lost what it told of, and then the others' disks count again.
+        let is_all_told = self.roll.disproves(proven, kept.saturating_add(1));
+        let untold = logs().filter(|&(slot, log)| {
+            // † A store that does not open is passed only if its log can be read, and has nothing more.
+            let may_have_more = matches!(log, Log::Unread { .. }) && !log.has_none_above(kept);
+            may_have_more && !is_all_told && is_awaited(slot, ANY_VERSION)
+        });
+        let owed = untold.map(|it| (ANY_VERSION, it.0.node)).chain(told);
         Tails(self.roll.ended_at.map(|_| owed.collect()))
-    }
-
-    /// By its own word, which is as good as that of an emptied disk.
-    fn has_lost_its_log(&self, node: &NodeId) -> bool {
-        let report = self.member(node).and_then(|it| it.report.as_ref());
-        self.roll.has_answered(node)
-            && report.is_some_and(|it| matches!(it.0.refusal, Some(Refusal::Disk(_))))
     }
 
     fn deserves_courtesy(&self, node: &NodeId, version: u64, now: Duration) -> bool {

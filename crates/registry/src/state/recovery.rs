@@ -138,6 +138,13 @@ impl State {
         self.recovery.as_ref().map(Recovery::attempt)
     }
 
+    /// Whether a recovery is under way that may give up no member's writes. Earlier formats can't say so.
+    pub fn keeps_all(&self) -> bool {
+        self.view.format >= Format::V7
+            && !self.view.policy.excuses_absent
+            && self.recovery.as_ref().is_some_and(|it| !it.accept_loss)
+    }
+
     /// Whether a recovery that goes on from this block can keep the carried ones after it.
     pub fn carries_on(&self, header: &Header) -> bool {
         let hash = header.head().hash;

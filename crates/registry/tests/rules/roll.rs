@@ -415,6 +415,23 @@ fn a_member_with_a_stored_write_that_cannot_anchor_is_given_up_only_if_the_rest_
 }
 
 #[test]
+fn an_emptied_disk_does_not_unsay_what_a_member_that_had_run_on_has_told() {
+    let mut world = World::serving(3);
+    write_up_to(&mut world, 10);
+    world.script([0, 2], |it| it.tail_version = Some(11));
+    world.stop_nodes([2]);
+    restart_replicas(&mut world);
+    world.until(3000, |it| it.sequencer() == Some(0));
+    world.script([0], |it| it.tail_version = None);
+    world.reboot(0);
+    world.script([0, 1], |it| it.anchors = true);
+    waits_for(&mut world, 2);
+    world.reboot(2);
+    world.until(3000, |it| it.sequencer().is_some());
+    assert_eq!(world.sequencer(), Some(2));
+}
+
+#[test]
 fn a_stored_write_is_waited_for_if_its_member_stops_again() {
     let mut world = World::serving(3);
     world.script([2], |it| (it.tail_version, it.anchors) = (Some(7), false));
@@ -431,18 +448,29 @@ fn a_stored_write_is_waited_for_if_its_member_stops_again() {
     world.await_anchors(5000);
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "it goes on without")]
-fn known_issue_a_member_that_cannot_read_its_log_is_not_waited_for() {
-    let mut world = World::serving(3);
-    world.script([2], |it| {
-        (it.tail_version, it.anchors) = (Some(7), false);
-        (it.opens, it.disk_fails) = (false, true);
-    });
-    power_cut(&mut world, 3);
-    world.run(20_000);
-    assert_eq!(world.sequencer(), None, "it goes on without");
+fn a_member_whose_store_fails_to_open_is_waited_for_unless_its_log_has_nothing_more() {
+    for (highest, told, is_awaited) in [
+        (None, None, true),
+        (Some(11), None, true),
+        (Some(12), Some(11), true),
+        (Some(10), None, false),
+        (Some(11), Some(11), false),
+    ] {
+        let mut world = World::serving(3);
+        write_up_to(&mut world, 10);
+        world.script([0, 1], |it| (it.tail_version, it.anchors) = (told, true));
+        world.script([2], |it| {
+            (it.tail_version, it.opens, it.disk_fails) = (highest, false, true)
+        });
+        power_cut(&mut world, 3);
+        if is_awaited {
+            world.run(20_000);
+            let node = waits_for(&mut world, 2);
+            world.must(Action::RemoveWithLoss(vec![node]));
+        }
+        world.await_anchors(5000);
+    }
 }
 
 /// See docs/known-issues.md.

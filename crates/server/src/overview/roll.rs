@@ -47,7 +47,10 @@ fn step_while_they_run(status: &Status, awaited: &[NodeId], may_go: bool) -> Str
         true => format!(
             "{wait}; only if that fails, give up whatever only they have with `kedge node remove --accept-loss{ids}`"
         ),
-        false => wait.into(),
+        false if status.view.policy.excuses_absent => wait.into(),
+        false => format!(
+            "{wait}; only if that fails, give up what they can't read with `kedge node excuse --accept-loss`, and cancel that afterwards"
+        ),
     }
 }
 

@@ -153,7 +153,7 @@ impl World {
 
     pub(crate) fn see_news(&mut self, pid: Pid, message: &ToNode) -> Checked {
         if self.oracle.forks.is_some() {
-            if let ToNode::Fence { attempt } = message {
+            if let ToNode::Fence { attempt, .. } = message {
                 self.see_fence(*attempt);
             }
             return Ok(());

@@ -7,6 +7,7 @@ mod given_up;
 mod hearing;
 mod losses;
 mod rivals;
+mod unreadable;
 
 use kedge_core::status::Refusal;
 use kedge_store::{Disk, Tuning};

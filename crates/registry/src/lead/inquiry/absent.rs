@@ -1,6 +1,6 @@
 //! A recovery's [roll call](crate::roll).
 
-use kedge_core::{format::Format, ids::NodeId};
+use kedge_core::{ids::NodeId, log::Header};
 
 use super::{
     Review,
@@ -10,12 +10,15 @@ use crate::roll::{self, Answer};
 
 impl Review<'_> {
     /// † A majority that has restarted may be on old disks, and only the members that are off could tell.
-    pub(super) fn risk_of_the_absent(&self, choice: &Choice) -> Option<String> {
+    pub(super) fn risk_of_the_absent(&self, choice: &Choice, tip: &Header) -> Option<String> {
         let view = Some(&self.cx.state().view).filter(|it| !it.policy.excuses_absent)?;
         // † Members that were cut off have run on too, and it may have forgotten that the rest went on without them.
         let has_forgotten = self.has_gone_back(choice);
         let awaited = roll::unheard(choice.view, view, |node| {
-            let unbroken = self.answer_of(node)?.unbroken.filter(|_| !has_forgotten);
+            let unbroken = self
+                .answer_of(node, tip)?
+                .unbroken
+                .filter(|_| !has_forgotten);
             Some(Answer { unbroken })
         });
         let cause = match has_forgotten {
@@ -46,7 +49,7 @@ impl Review<'_> {
             || (self.panel.stamps()).any(|it| (it.era, it.head.height) > (own.era, own.head.height))
     }
 
-    fn answer_of(&self, node: &NodeId) -> Option<Answer> {
+    fn answer_of(&self, node: &NodeId, tip: &Header) -> Option<Answer> {
         let Some(it) = self.panel.witnesses.get(node) else {
             let is_stranger = self.panel.strangers.iter().any(|it| it.0.node == *node);
             return is_stranger.then(Answer::default);
@@ -54,11 +57,11 @@ impl Review<'_> {
         // A registry that was in dispute already seats new boots without any probation.
         let own = it.view.and_then(|hash| self.panel.view(&hash));
         let has_served = own.is_some_and(|view| view.seat_of(&it.id).is_some());
-        let has_shown_its_mark = (own.zip(it.stamp)).is_some_and(|(view, stamp)| {
-            view.format >= Format::V6 && stamp.is_of_last_boot(node, view)
-        });
-        // † A view says nothing of the writes in its log.
-        (has_served || has_shown_its_mark || it.disk.is_some()).then(|| Answer {
+        let has_shown_its_mark =
+            (own.zip(it.stamp)).is_some_and(|(view, stamp)| stamp.is_of_last_boot(node, view));
+        let has_no_more = it.highest_stored.is_some_and(|it| it <= tip.version);
+        // † A view says nothing of the writes in its log, and a mark nothing of those that it has only stored.
+        (it.disk.is_some() || ((has_served || has_shown_its_mark) && has_no_more)).then(|| Answer {
             unbroken: (has_served && !it.was_paused).then_some(it.id),
         })
     }

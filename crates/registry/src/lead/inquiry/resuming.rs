@@ -123,7 +123,7 @@ impl Review<'_> {
             self.risk_of_a_leaver(&verdict),
             risk_of_loss(&verdict, tip),
             doubt.or(doubt_of_copies),
-            self.risk_of_the_absent(choice),
+            self.risk_of_the_absent(choice, tip),
         ];
         for risk in risks.into_iter().flatten() {
             self.accept_loss(risk)?;

@@ -52,6 +52,7 @@ pub(super) struct Witness {
     applied: Option<Header>,
     pub keying: Option<Keying>,
     pub was_paused: bool,
+    pub highest_stored: Option<u64>,
 }
 
 /// A view that the registry signed.
@@ -119,6 +120,7 @@ impl Witnesses {
             applied,
             keying: fenced.keying,
             was_paused: fenced.was_paused,
+            highest_stored: fenced.highest_stored,
         };
         let known = self.all.get(&node);
         self.keyings +=

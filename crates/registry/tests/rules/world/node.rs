@@ -200,7 +200,7 @@ impl Node {
                     boot.talk_at = boot.talk_at.min(now + 10);
                 }
             }
-            ToNode::Fence { attempt } => boot.fence = Some(*attempt),
+            ToNode::Fence { attempt, .. } => boot.fence = Some(*attempt),
             ToNode::Unfence { attempt } => drop(boot.fence.take_if(|it| it == attempt)),
             ToNode::Pong { .. } | ToNode::Carried(_) | ToNode::Reach(_) => {}
         }
@@ -351,7 +351,8 @@ impl Node {
                 .collect(),
                 is_unchecked: !self.script.opens,
                 was_paused: false,
-                tail_version: self.script.tail_version,
+                tail_version: (self.script.tail_version)
+                    .filter(|_| self.script.opens || self.script.disk_fails),
             })
         })
     }
@@ -397,6 +398,7 @@ impl Node {
             keying: self.keying.clone(),
             stamp: self.boot.stamp,
             disk: (!self.boot.keys.is_empty() && self.script.opens).then_some(disk),
+            highest_stored: self.script.tail_version.filter(|_| self.script.disk_fails),
             was_paused: false,
         }))
     }

@@ -47,7 +47,7 @@ impl Stage {
 
     /// All nodes store one write, and two of them a second, which is returned with the third node. It is acknowledged,
     /// and every disk goes back to just before either was anchored.
-    fn forget_an_anchor(&mut self) -> Checked<(usize, MachineId)> {
+    pub(super) fn forget_an_anchor(&mut self) -> Checked<(usize, MachineId)> {
         self.are_writing = false;
         self.pass(SECOND)?;
         let (leads, nodes) = (self.await_sequencer()?, self.world.nodes());
