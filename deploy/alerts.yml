@@ -126,6 +126,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} could not write all of its audit trail. Check its disk."
 
+      - alert: KedgeAgentCertificateEnding
+        expr: kedge_agent_certificate_ending == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of the agent at {{ $labels.instance }} is near its end, and nothing has renewed it. Issue a new one."
+
       - alert: KedgeNoRecentBackup
         expr: min(kedge_cluster_backup_age_seconds) > 26 * 3600
         for: 1h

@@ -891,3 +891,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Vault clients with strict types could not log in](bugs/typed-vault-clients-lacked-fields.md)
 - [The agent refused spellings that Vault takes](bugs/vault-spellings-were-refused.md)
 - [The retries of two AWS SDKs applied twice](bugs/phps-retries-applied-twice.md)
+- [Idle connections kept every new caller of an agent waiting](bugs/idle-connections-stopped-the-agent.md)
+- [The agent's port queued only 128 connections](bugs/the-agents-port-queued-128.md)
+- [An agent that had lost its socket passed its probes](bugs/the-agent-lost-its-socket.md)
+- [A pid file from before a reboot got another process killed](bugs/a-stale-pid-file-killed-a-stranger.md)
+- [The Kubernetes KMS guide's certificate ended unannounced](bugs/the-kms-guide-ended-in-90-days.md)

@@ -282,3 +282,27 @@ def test_a_service_that_names_its_process_late_is_signalled_if_it_ran_at_the_cha
             else:
                 time.sleep(2)
                 assert service.poll() is None
+
+
+def test_a_pid_file_that_is_older_than_its_process_gets_that_no_signal(
+    cluster, direct, folder, tmp_path
+):
+    file, long_ago = tmp_path / "pid", (time.time() - 600,) * 2
+    options = ["--render", f"{folder}/=db", "--pid-file=pid", "--signal=HUP"]
+    script = "trap 'echo >>told' HUP; touch runs; while sleep 0.05; do :; done"
+    shell = ["env", "--default-signal=HUP", "sh", "-c", script]
+    with running(*shell, cwd=tmp_path) as process:
+        wait_until((tmp_path / "runs").exists)
+        file.write_text(str(process.pid))
+        os.utime(file, long_ago)
+        with agent_in(tmp_path, cluster, *options) as is_ready:
+            wait_until(is_ready)
+            direct.put(f"{folder}/password", "one")
+            wait_until(lambda: text(tmp_path / "told") or not is_ready())
+            assert not text(tmp_path / "told")
+            file.touch()
+            wait_until(lambda: text(tmp_path / "told") and is_ready())
+            # To the agent, this is the same as a step of its clock.
+            os.utime(file, long_ago)
+            direct.put(f"{folder}/password", "two")
+            wait_until(lambda: text(tmp_path / "told") == "\n\n")

@@ -7,7 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Result, ensure};
@@ -29,6 +29,7 @@ use tokio::{
 use crate::{
     answers,
     folders::{News, Rendering},
+    reach,
     telling::{Novelty, Service},
 };
 
@@ -37,6 +38,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// Enough to fail over to another node.
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const BETWEEN_WARNINGS: Duration = Duration::from_secs(3600);
 /// How long a single render waits for another agent's turn to end.
 const TURN_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -60,6 +62,7 @@ struct Health {
     renders: Counter,
     untold: Counter,
     expires: Gauge<u64, AtomicU64>,
+    is_ending: Gauge,
 }
 
 impl Duties {
@@ -83,9 +86,11 @@ impl Duties {
         let service = Service {
             signal: self.signal,
             command: self.command,
+            known: Mutex::default(),
         };
         *health.troubles.lock() = vec![Some("it is starting".into()); 1 + self.renderings.len()];
         health.stale_folders.set(self.renderings.len() as i64);
+        tasks.spawn(health.clone().watch_certificate(client.clone()));
         if let Some(listener) = self.metrics.take() {
             tasks.spawn(health.monitor().serve(listener));
             tasks.spawn(health.clone().probe(client.clone()));
@@ -161,11 +166,34 @@ impl Health {
     /// The port asks for no credential, and a cause may quote a prefix or a URI.
     fn serves(&self) -> Result<(), String> {
         match &self.troubles.lock()[..] {
+            _ if !reach::is_reachable() => {
+                Err("new callers can't reach this agent; its log says why".into())
+            }
             [Some(_), ..] => Err("the cluster does not serve this agent; its log says why".into()),
             all if all.iter().any(Option::is_some) => {
                 Err("a folder is not current; its log says why".into())
             }
             _ => Ok(()),
+        }
+    }
+
+    /// No probe fails for it, since that would only begin the outage sooner.
+    async fn watch_certificate(self: Arc<Self>, client: Client) {
+        let mut warned = None::<Instant>;
+        loop {
+            let (end_s, is_ending) = (client.expires_ms().unwrap_or(0) / 1000, client.is_ending());
+            self.expires.set(end_s);
+            self.is_ending.set(is_ending.into());
+            warned.take_if(|at| !is_ending || at.elapsed() > BETWEEN_WARNINGS);
+            if is_ending && warned.is_none() {
+                warned = Some(Instant::now());
+                let end =
+                    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(end_s));
+                tracing::warn!(
+                    "its certificate lasts only until {end}, and has not been renewed; replace it, as with `kedge app issue --renewable`"
+                );
+            }
+            sleep(RETRY_PAUSE).await;
         }
     }
 
@@ -181,7 +209,6 @@ impl Health {
                     ping.await.err()
                 }
             };
-            self.expires.set(client.expires_ms().unwrap_or(0) / 1000);
             let pause = if failure.is_some() {
                 RETRY_PAUSE
             } else {
@@ -198,6 +225,7 @@ impl Health {
     fn monitor(self: &Arc<Self>) -> Monitor {
         let mut metrics = Registry::with_prefix("kedge_agent");
         answers::register(&mut metrics);
+        reach::register(&mut metrics);
         metrics.register(
             "served",
             "1 while the cluster serves this agent",
@@ -207,6 +235,11 @@ impl Health {
             "certificate_end_seconds",
             "When its certificate ends, in Unix time",
             self.expires.clone(),
+        );
+        metrics.register(
+            "certificate_ending",
+            "1 once its certificate is near its end, and long overdue for renewal",
+            self.is_ending.clone(),
         );
         metrics.register(
             "stale_folders",

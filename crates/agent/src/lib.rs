@@ -17,8 +17,10 @@ pub mod kubernetes;
 mod listener;
 mod local;
 mod native;
+mod reach;
 mod repeats;
 mod socket;
+mod socket_file;
 mod telling;
 mod token;
 mod vault;
@@ -56,8 +58,8 @@ pub use crate::{
 };
 use listener::Caller;
 
-/// Each can hold a request's body in memory. Beyond it the oldest that has not shown the token goes,
-/// and if all have, more wait in the kernel's backlog.
+/// Each can hold a request's body in memory. Beyond it a silent or an idle one goes,
+/// and if there is none, more wait in the kernel's backlog.
 const MAX_CONNECTIONS: u64 = 4096;
 /// Left for the connections to key nodes, and for the profile.
 const OWN_FILES: u64 = 64;
@@ -68,7 +70,7 @@ const READ_BYTES: usize = 4 << 10;
 
 /// Serves until `stop` ends, and then answers the requests in flight.
 pub async fn serve(
-    listeners: Vec<Listener>,
+    mut listeners: Vec<Listener>,
     client: Client,
     caching: Caching,
     mounts: Mounts,
@@ -84,20 +86,20 @@ pub async fn serve(
         stopped,
     });
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let mut places = Places::new(files.saturating_sub(OWN_FILES).clamp(1, MAX_CONNECTIONS) as u32);
+    let most = files.saturating_sub(OWN_FILES).clamp(1, MAX_CONNECTIONS) as u32;
+    let mut places = Places::new(most);
     let accept = async {
-        let callers = |listener| {
-            let protocol = Arc::new(Listener::protocol(listener));
-            Box::pin(
-                stream::repeat(protocol)
-                    .then(move |it| async move { (it, listener.accept().await) }),
-            )
-        };
-        let mut callers = stream::select_all(listeners.iter().map(callers));
+        let callers = listeners.iter_mut().map(|listener| {
+            let protocol = Arc::new(listener.protocol());
+            let streams = stream::unfold(listener, |it| async { Some((it.accept().await, it)) });
+            Box::pin(stream::repeat(protocol).zip(streams))
+        });
+        let mut callers = stream::select_all(callers);
         while let Some((protocol, stream)) = callers.next().await {
             let agent = agent.clone();
             let converse = |place| async move { agent.converse(&protocol, stream, place).await };
-            places.spawn(converse).await;
+            reach::await_place(places.spawn(converse), most).await;
+            reach::count_closed(places.take_closed(), most);
         }
     };
     tokio::select! {
@@ -195,6 +197,7 @@ impl Agent {
                 break;
             }
             steps.fetch_add(1, Relaxed);
+            place.rest();
         }
         Ok(())
     }

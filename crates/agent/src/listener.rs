@@ -1,22 +1,15 @@
 //! Where the agent listens: a Unix socket for its own user, or loopback with a token.
 
 use std::{
-    fs::{self, DirBuilder, Permissions},
-    io::ErrorKind,
     net::SocketAddr,
-    os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
-    time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use kedge_api::{Connection, listen};
-use tokio::{
-    io::BufReader,
-    net::{TcpListener, UnixListener, UnixStream},
-};
+use tokio::{io::BufReader, net::TcpListener};
 
-use crate::{local::Local, socket::Stream, token::Token};
+use crate::{socket::Stream, socket_file::SocketFile, token::Token};
 
 pub struct Listener(Kind);
 
@@ -30,9 +23,7 @@ pub(crate) enum Protocol {
 
 enum Kind {
     Unix {
-        listener: UnixListener,
-        path: PathBuf,
-        owner: u32,
+        socket: SocketFile,
         kubernetes_key: Option<String>,
     },
     Tcp {
@@ -44,36 +35,9 @@ enum Kind {
 }
 
 impl Listener {
-    /// Replaces a socket that an agent left behind when it was killed.
     pub async fn unix(path: &Path) -> Result<Self> {
-        let path = std::path::absolute(path).context("the socket's path is not valid")?;
-        if let Ok(existing) = path.symlink_metadata() {
-            ensure!(
-                existing.file_type().is_socket(),
-                "{path:?} exists and is not a socket; choose another path"
-            );
-            match UnixStream::connect(&path).await {
-                Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
-                    fs::remove_file(&path)?
-                }
-                _ => bail!("{path:?} is in use; stop that agent, or choose another path"),
-            }
-        }
-        let bind = || {
-            let folder = path.parent().unwrap_or(&path);
-            DirBuilder::new()
-                .recursive(true)
-                .mode(0o700)
-                .create(folder)?;
-            let listener = UnixListener::bind(&path)?;
-            fs::set_permissions(&path, Permissions::from_mode(0o600))?;
-            std::io::Result::Ok((listener, path.metadata()?.uid()))
-        };
-        let (listener, owner) = bind().with_context(|| format!("cannot listen on {path:?}"))?;
         Ok(Self(Kind::Unix {
-            listener,
-            path,
-            owner,
+            socket: SocketFile::listen(path).await?,
             kubernetes_key: None,
         }))
     }
@@ -101,7 +65,7 @@ impl Listener {
             "the agent speaks plain HTTP, so it listens only on loopback; use 127.0.0.1:PORT"
         );
         let token = Token::load(token_file)?;
-        let listener = TcpListener::bind(address).await;
+        let listener = kedge_sockets::listen(address);
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         Ok(Self(Kind::Tcp {
             address: listener.local_addr()?,
@@ -114,7 +78,7 @@ impl Listener {
     /// In the form that `VAULT_ADDR` and `KEDGE_AGENT` take.
     pub fn url(&self) -> String {
         match &self.0 {
-            Kind::Unix { path, .. } => format!("unix://{}", path.display()),
+            Kind::Unix { socket, .. } => format!("unix://{}", socket.path.display()),
             Kind::Tcp { address, .. } => format!("http://{address}"),
         }
     }
@@ -123,12 +87,11 @@ impl Listener {
     pub(crate) fn file_for_calls(&self) -> Option<PathBuf> {
         match &self.0 {
             Kind::Unix {
-                path,
+                socket,
                 kubernetes_key,
-                ..
             } => kubernetes_key
                 .is_none()
-                .then(|| path.with_added_extension("calls")),
+                .then(|| socket.path.with_added_extension("calls")),
             Kind::Tcp {
                 address,
                 token_file,
@@ -146,34 +109,10 @@ impl Listener {
         }
     }
 
-    pub(crate) async fn accept(&self) -> Stream {
-        let (listener, owner) = match &self.0 {
-            Kind::Tcp { listener, .. } => return Stream::tcp(listen::accept(listener).await),
-            Kind::Unix {
-                listener, owner, ..
-            } => (listener, *owner),
-        };
-        loop {
-            match listener.accept().await {
-                // The file's mode is not enough: it is set only after the socket exists.
-                Ok((stream, _)) => match stream.peer_cred().map(|peer| peer.uid()) {
-                    Ok(user) if user == owner || user == 0 => match Local::new(stream) {
-                        Ok(local) => return Stream::unix(local),
-                        Err(error) => tracing::warn!("cannot take a connection: {error}"),
-                    },
-                    _ => tracing::warn!("refused a connection from another user"),
-                },
-                // Running out of files passes as connections close.
-                Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
-            }
-        }
-    }
-}
-
-impl Drop for Listener {
-    fn drop(&mut self) {
-        if let Kind::Unix { path, .. } = &self.0 {
-            let _ = fs::remove_file(path);
+    pub(crate) async fn accept(&mut self) -> Stream {
+        match &mut self.0 {
+            Kind::Tcp { listener, .. } => Stream::tcp(listen::accept(listener).await),
+            Kind::Unix { socket, .. } => Stream::unix(socket.accept().await),
         }
     }
 }

@@ -9,7 +9,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::retry_on_intr,
+};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 pub(crate) trait Socket: AsyncRead + AsyncWrite + AsFd + Send + Unpin {}
@@ -33,7 +36,7 @@ impl Stream {
     pub fn is_open(&self) -> bool {
         let socket = self.0.lock();
         let mut asked = [PollFd::from_borrowed_fd(socket.as_fd(), self.1)];
-        poll(&mut asked, Some(&Timespec::default())) == Ok(0)
+        retry_on_intr(|| poll(&mut asked, Some(&Timespec::default()))) == Ok(0)
     }
 }
 

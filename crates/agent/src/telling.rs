@@ -5,12 +5,13 @@ use std::{
     io,
     path::{Path, PathBuf},
     process::Stdio,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result, ensure};
 use kedge_client::{files, surroundings::uptime};
 use kedge_core::ids::Hash;
+use parking_lot::Mutex;
 use rustix::{
     io::Errno,
     process::{Pid, Signal, kill_process, kill_process_group, test_kill_process},
@@ -26,12 +27,16 @@ use crate::volume::Untold;
 const COMMAND_LIMIT: Duration = Duration::from_secs(60);
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// Some file systems keep dates in steps of 2 s.
+const DATE_SLACK: Duration = Duration::from_secs(3);
 
 pub(crate) struct Service {
     /// With the file that holds its process id.
     pub signal: Option<(Signal, PathBuf)>,
     /// For `sh -c`.
     pub command: Option<String>,
+    /// The last process that was found to be the service, and its start. A step of the clock changes nothing for that.
+    pub known: Mutex<Option<(Pid, Duration)>>,
 }
 
 /// What a version is to a service.
@@ -108,7 +113,7 @@ impl Service {
                     pause = (2 * pause).min(LONGEST_PAUSE);
                 }
                 // A service may read its files before it writes its process id.
-                () = sleep(FIRST_PAUSE), if unheard_at.is_some() && !owes_signal && !owes_command => {
+                () = sleep(FIRST_PAUSE), if self.signal.is_some() && !owes_signal && !owes_command => {
                     if let Some(start) = self.start() {
                         owes_signal = unheard_at.take() >= Some(start);
                         behind = owes_signal;
@@ -163,7 +168,7 @@ impl Service {
         if !file.try_exists()? {
             return Ok(false);
         }
-        match kill_process(process_in(file)?, *signal) {
+        match kill_process(self.process(file)?, *signal) {
             Err(Errno::SRCH) => {
                 tracing::warn!("the process in {file:?} is gone, so it gets no signal");
                 Ok(false)
@@ -172,20 +177,39 @@ impl Service {
         }
     }
 
-    /// The uptime at which its process began: field 22 of proc_pid_stat(5), in hundredths of a second.
     fn start(&self) -> Option<Duration> {
-        let pid = process_in(&self.signal.as_ref()?.1).ok()?.as_raw_pid();
-        let stat = std::fs::read(format!("/proc/{pid}/stat")).ok()?;
-        let stat = String::from_utf8_lossy(&stat);
-        let ticks: u64 = stat
-            .rsplit_once(')')?
-            .1
-            .split_whitespace()
-            .nth(19)?
-            .parse()
-            .ok()?;
-        Some(Duration::from_millis(10 * ticks))
+        start_of(self.process(&self.signal.as_ref()?.1).ok()?)
     }
+
+    /// A file that is older than its process was left behind, as by a reboot, and the number is now another's.
+    /// A step of the clock can look the same, so this is an error, and the service does not count as told.
+    fn process(&self, file: &Path) -> Result<Pid> {
+        let (written, pid) = (
+            file.metadata().and_then(|it| it.modified()),
+            process_in(file)?,
+        );
+        // A container's first process always has its number, so that file may be a part of its image.
+        let Some(start) = start_of(pid).filter(|_| !pid.is_init()) else {
+            return Ok(pid);
+        };
+        let began = SystemTime::now() - uptime().saturating_sub(start);
+        let mut known = self.known.lock();
+        ensure!(
+            *known == Some((pid, start)) || began <= written? + DATE_SLACK,
+            "{file:?} is older than the process that it names, which gets no signal; if that is the service, touch the file"
+        );
+        *known = Some((pid, start));
+        Ok(pid)
+    }
+}
+
+/// The uptime at which it began: field 22 of proc_pid_stat(5), in hundredths of a second.
+fn start_of(pid: Pid) -> Option<Duration> {
+    let stat = std::fs::read(format!("/proc/{}/stat", pid.as_raw_pid())).ok()?;
+    let stat = String::from_utf8_lossy(&stat);
+    let mut fields = stat.rsplit_once(')')?.1.split_whitespace();
+    let ticks: u64 = fields.nth(19)?.parse().ok()?;
+    Some(Duration::from_millis(10 * ticks))
 }
 
 async fn run(line: &str, limit: Duration) -> Result<()> {

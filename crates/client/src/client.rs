@@ -229,6 +229,11 @@ impl Client {
         self.session.expires_ms()
     }
 
+    /// Whether its certificate is in its last sixth, and its last 30 days. It should have been replaced by then.
+    pub fn is_ending(&self) -> bool {
+        self.session.is_ending()
+    }
+
     /// Moves to connections made with this credential, as soon as nodes accept it.
     pub async fn set_credential(&self, credential: Credential) -> Result<(), Error> {
         self.session.note(&credential);

@@ -41,6 +41,7 @@ pub(crate) struct Session {
     /// A request was forbidden, perhaps for its certificate's sake.
     doubted: Notify,
     expires_ms: AtomicU64,
+    nears_end_ms: AtomicU64,
     /// For a client that logs in, when its certificate ends, in milliseconds of [`uptime`]. Otherwise 0.
     lapses_ms: AtomicU64,
     /// Until then, connections with a certificate that had ended may still answer.
@@ -128,8 +129,13 @@ impl Session {
     }
 
     pub fn note(&self, credential: &Credential) {
-        let ends_ms = credential.term().map_or(0, |it| it.ends_ms);
-        self.expires_ms.store(ends_ms, Relaxed);
+        let term = credential.term();
+        (self.nears_end_ms).store(term.map_or(0, |it| it.nears_end_ms()), Relaxed);
+        (self.expires_ms).store(term.map_or(0, |it| it.ends_ms), Relaxed);
+    }
+
+    pub fn is_ending(&self) -> bool {
+        self.expires_ms().is_some() && unix_ms() >= Some(self.nears_end_ms.load(Relaxed))
     }
 }
 

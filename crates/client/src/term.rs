@@ -65,6 +65,12 @@ impl Credential {
 }
 
 impl Term {
+    /// When its last sixth begins, or its last 30 days. Kedge renews by the half, and other CAs by two thirds.
+    pub(crate) fn nears_end_ms(&self) -> u64 {
+        const LONGEST_NOTICE_MS: u64 = 30 * 86_400_000;
+        self.ends_ms - (self.ends_ms.saturating_sub(self.issued_ms) / 6).min(LONGEST_NOTICE_MS)
+    }
+
     /// From its issue. By chance, so that a fleet that started together does not renew together.
     pub fn renewal_after(&self) -> Duration {
         // Its first use must leave it a whole lifetime too.

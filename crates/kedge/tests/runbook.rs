@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{Cluster, page, wait_until};
+use crate::common::{Cluster, Run, page, wait_until};
 use serde_json::Value;
 
 /// Waits until the worst finding's remedy has `words`.
@@ -50,12 +50,24 @@ fn the_metrics_port_has_the_map_and_all_that_the_alerts_need_but_no_app() {
     let overview = page(replica, "/status.json");
     assert!(overview.contains(&node.id) && !overview.contains("telling-app"));
 
-    let metrics = page(replica, "/metrics") + &page(node, "/metrics");
+    let (address, mut agent) = (crate::common::own_address(), cluster.kedge("demo"));
+    agent.args(["agent", &format!("--metrics={address}"), "--socket"]);
+    let _agent = crate::common::Running::start(
+        agent.arg(cluster.path("socket")),
+        &cluster.path("agent.log"),
+    );
+    let (mut curl, url) = (
+        std::process::Command::new("curl"),
+        format!("http://{address}/metrics"),
+    );
+    curl.args(["-fs", "--noproxy", "*", &url]);
+    wait_until("the agent's metrics", || curl.run().code == Some(0));
+    let metrics = page(replica, "/metrics") + &page(node, "/metrics") + &curl.run().text();
     let alerts = include_str!("../../../deploy/alerts.yml");
     let words = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     for name in words.filter(|word| word.starts_with("kedge_")) {
         let has = |line: &str| line.split([' ', '{']).next() == Some(name);
-        assert!(metrics.lines().any(has), "no server reports {name}");
+        assert!(metrics.lines().any(has), "nothing reports {name}");
     }
 }
 

@@ -12,7 +12,6 @@ use std::{
 
 use anyhow::{Context, Result};
 use kedge_core::clock::Clock;
-use kedge_sockets::{Type, socket_for};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     net::TcpListener,
@@ -24,8 +23,6 @@ use tracing::level_filters::LevelFilter;
 
 use crate::log_lines::Lines;
 
-/// A whole fleet may connect at once. The kernel lowers this to `net.core.somaxconn`.
-const BACKLOG: i32 = 65_535;
 /// A killed process keeps its ports and its lock until the kernel has taken back its memory.
 const PREDECESSOR_TRIES: u32 = 150;
 const PREDECESSOR_CHECK: Duration = Duration::from_millis(20);
@@ -94,14 +91,7 @@ pub(crate) fn cores() -> usize {
 
 /// `setting` is the address's name in the configuration.
 pub async fn listen(setting: &str, address: SocketAddr) -> Result<TcpListener> {
-    let bind = || {
-        let (socket, local) = socket_for(address, Type::STREAM)?;
-        socket.set_reuse_address(true)?;
-        socket.set_nonblocking(true)?;
-        socket.bind(&local)?;
-        socket.listen(BACKLOG)?;
-        TcpListener::from_std(socket.into())
-    };
+    let bind = || kedge_sockets::listen(address);
     let listener = outwait_predecessor(io::ErrorKind::AddrInUse, bind).await;
     listener.with_context(|| format!("cannot listen on {address}; free it, or change `{setting}`"))
 }

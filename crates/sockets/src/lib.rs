@@ -7,7 +7,7 @@ mod listening;
 mod names;
 mod race;
 
-pub use listening::socket_for;
+pub use listening::{listen, socket_for};
 pub use names::{Found, look_up, look_up_any};
 pub use race::{connect, source_for};
 pub use socket2::{SockRef, Type};

@@ -1,4 +1,4 @@
-//! What `[::]` means as an address to listen on: every address that the machine has, of either family.
+//! Listening. The address `[::]` means every address that the machine has, of either family.
 
 use std::{
     io,
@@ -7,6 +7,19 @@ use std::{
 
 use rustix::io::Errno;
 use socket2::{Domain, SockAddr, Socket, Type};
+use tokio::net::TcpListener;
+
+/// A whole fleet may connect at once. The kernel lowers this to `net.core.somaxconn`.
+const BACKLOG: i32 = 65_535;
+
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let (socket, local) = socket_for(address, Type::STREAM)?;
+    socket.set_reuse_address(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&local)?;
+    socket.listen(BACKLOG)?;
+    TcpListener::from_std(socket.into())
+}
 
 /// A socket for listening on `address`, and what to bind it to once its options are set.
 pub fn socket_for(address: SocketAddr, kind: Type) -> io::Result<(Socket, SockAddr)> {
