@@ -896,3 +896,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [An agent that had lost its socket passed its probes](bugs/the-agent-lost-its-socket.md)
 - [A pid file from before a reboot got another process killed](bugs/a-stale-pid-file-killed-a-stranger.md)
 - [The Kubernetes KMS guide's certificate ended unannounced](bugs/the-kms-guide-ended-in-90-days.md)
+- [An issuer's key got "Done", and verified nothing](bugs/listed-keys-that-verified-nothing.md)
+- [Tokens that called their algorithm Ed25519 were refused](bugs/ed25519-by-its-own-name.md)

@@ -72,7 +72,10 @@ fn named(name: &str, anchors: Anchors) -> Named {
 }
 
 fn bundle(name: &str, pem: &str) -> ClientCa {
-    ClientCa::named(named(name, anchors::of_bundle(pem).unwrap()), to("pay"))
+    ClientCa::named(
+        named(name, anchors::of_bundle(pem).unwrap().anchors),
+        to("pay"),
+    )
 }
 
 fn plain(root: &Issuer, app: &str) -> ClientCa {
@@ -284,7 +287,13 @@ fn log_in(front: &[u8], algorithms: &[&str], subject: &str) -> Result<String, St
         claims: vec!["sub".into()],
         lifetime_seconds: 600,
     };
-    tokens::verify(&token, &named("ci", listed.unwrap()), &terms, NOW_MS).map(|it| it.0)
+    tokens::verify(
+        &token,
+        &named("ci", listed.unwrap().anchors),
+        &terms,
+        NOW_MS,
+    )
+    .map(|it| it.0)
 }
 
 #[test]

@@ -83,7 +83,7 @@ pub fn token(input: &[u8]) {
         presumed_twins: Default::default(),
         is_separate: false,
         name: "ci".parse().unwrap(),
-        anchors: notary::anchors::of_issuer(KEYS).unwrap(),
+        anchors: notary::anchors::of_issuer(KEYS).unwrap().anchors,
         as_of_ms: 0,
         keeper: None,
         tokens: None,
@@ -121,6 +121,7 @@ pub fn anchors(input: &[u8]) {
 pub fn anchor_seeds() -> Vec<Vec<u8>> {
     texts(&[
         KEYS,
+        r#"{"keys": [{"kty": "EC", "crv": "P-256", "alg": "ES256", "d": null, "x": "AAE=", "y": "+/8"}]}"#,
         r#"{"keys": [{"use": "x509-svid", "x5c": ["MAA="]}]}"#,
         "-----BEGIN CERTIFICATE-----\nMAA=\n-----END CERTIFICATE-----\n",
     ])

@@ -293,8 +293,13 @@ pub(crate) fn explain(address: &str, error: &io::Error) -> Error {
             | Alert::DecryptError
             | Alert::AccessDenied),
         )) => {
+            // TLS has one alert for both.
+            let or_early = match alert {
+                Alert::CertificateExpired => ", or not yet begun",
+                _ => "",
+            };
             let why = format!(
-                "the cluster refuses this client's certificate ({alert:?}); get a new one with `kedge app issue`"
+                "the cluster refuses this client's certificate ({alert:?}{or_early}); get a new one with `kedge app issue`"
             );
             return Error::new(Code::Forbidden, why);
         }

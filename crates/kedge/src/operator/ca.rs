@@ -232,6 +232,7 @@ fn read_ca(path: &Path) -> Result<Vec<u8>> {
         certificate.is_ca(),
         "it is not a CA's certificate; give its issuer's"
     );
+    anchors::check_can_verify(&certificate)?;
     Ok(der.clone())
 }
 

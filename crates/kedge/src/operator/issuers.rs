@@ -209,8 +209,13 @@ pub fn check_can_match(issuer: &CaName, claims: &[String], mapping: &UriMapping)
     Ok(())
 }
 
-pub fn read(path: &Path, parse: fn(&str) -> Result<Anchors>) -> Result<Anchors> {
-    parse(&read_text(path)?).with_context(|| format!("cannot use {}", path.display()))
+pub fn read(path: &Path, parse: fn(&str) -> Result<anchors::Listing>) -> Result<Anchors> {
+    let listing =
+        parse(&read_text(path)?).with_context(|| format!("cannot use {}", path.display()))?;
+    for why in &listing.left_out {
+        eprintln!("kedge: nobody could log in with this, so it is left out: {why}");
+    }
+    Ok(listing.anchors)
 }
 
 /// An order for a new mapping replaces the keys too, and a keeper publishes again only when its own file changes.

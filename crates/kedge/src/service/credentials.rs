@@ -13,6 +13,7 @@ use kedge_client::{
     files::{read_text, tidy_pem},
 };
 use kedge_core::{beacon::SEED_PREFIX, policy::CaName};
+use kedge_server::notary::anchors;
 use kedge_server::{files, x509::certificate_pem};
 use serde_json::json;
 use zeroize::Zeroizing;
@@ -224,11 +225,18 @@ impl Publish {
         if changed {
             exit::note_change();
         }
-        let text = match changed {
+        // A SPIFFE bundle has both, and the keeper does not know which this CA takes.
+        let listings = [anchors::of_issuer(file), anchors::of_bundle(file)];
+        let left_out = Vec::from_iter(listings.into_iter().flatten().flat_map(|it| it.left_out));
+        let mut text = match changed {
             true => format!("Done: CA {name} has the roots or keys in that file."),
             false => format!("Nothing changed, since CA {name} had them already."),
         };
-        Ok(Report::new(text, json!({"changed": changed})))
+        for why in &left_out {
+            text += &format!("\nNobody could log in with this, so it is left out: {why}");
+        }
+        let json = json!({"changed": changed, "left_out": left_out});
+        Ok(Report::new(text, json))
     }
 
     async fn follow(&self, profile: &Profile, notary: &Notary, json: bool) -> Result<()> {

@@ -2,52 +2,78 @@
 
 use std::cmp::Reverse;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use base64::{
-    Engine,
-    prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD},
-};
-use jsonwebtoken::{
-    DecodingKey,
-    jwk::{AlgorithmParameters, EllipticCurve, Jwk, ThumbprintHash},
-};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use jsonwebtoken::jwk::ThumbprintHash;
 use kedge_core::{
     ids::Hash,
     policy::{Anchors, ClientId, check_anchors},
 };
 use serde_json::Value;
+use x509_parser::{certificate::X509Certificate, public_key::PublicKey};
+
+use super::issuer_keys::{self, Published};
+
+#[derive(Default)]
+pub struct Listing {
+    pub anchors: Anchors,
+    /// Each root or key with which nobody could log in, and why. To refuse the whole file for one
+    /// would keep its owner from withdrawing another.
+    pub left_out: Vec<String>,
+}
 
 /// PEM certificates, or a SPIFFE bundle.
-pub fn of_bundle(text: &str) -> Result<Anchors> {
+pub fn of_bundle(text: &str) -> Result<Listing> {
     let roots = match text.trim_start().starts_with('{') {
         true => spiffe_roots(text)?,
         false => certificates(text)?,
     };
-    let anchor = |der: Vec<u8>| {
+    let mut listing = Listing::default();
+    let mut anchor = |der: Vec<u8>| {
         let (_, root) = x509_parser::parse_x509_certificate(&der)?;
         ensure!(
             root.is_ca(),
             "{} is not a CA's certificate; give its issuer's",
             root.subject()
         );
+        if let Err(why) = check_can_verify(&root) {
+            listing
+                .left_out
+                .push(format!("{:?}: {why}", root.subject().to_string()));
+            return Ok(None);
+        }
         let end = root.validity().not_after.timestamp();
         let key = ClientId::of_ca(&der).context("a certificate is damaged")?;
-        Ok((
-            key,
-            Hash::of_bytes(root.subject().as_raw()),
-            Reverse(end),
-            der,
-        ))
+        let name = Hash::of_bytes(root.subject().as_raw());
+        Ok(Some((key, name, Reverse(end), der)))
     };
-    let mut roots: Vec<_> = roots.into_iter().map(anchor).collect::<Result<_>>()?;
+    let roots = roots.into_iter().filter_map(|it| anchor(it).transpose());
+    let mut roots: Vec<_> = roots.collect::<Result<_>>()?;
     // An anchor is a key and a name. Of two that are alike, the one that lasts longer stays.
     roots.sort();
     roots.dedup_by(|a, b| (a.0, a.1) == (b.0, b.1));
-    let mut anchors = Anchors::new();
     for (key, name, _, der) in roots {
-        insert(&mut anchors, key, name, der);
+        insert(&mut listing.anchors, key, name, der);
     }
-    checked(anchors)
+    checked(listing)
+}
+
+/// Whether nodes can check a signature by this root's key.
+pub fn check_can_verify(root: &X509Certificate<'_>) -> Result<()> {
+    let (key, provider) = (
+        root.public_key(),
+        rustls::crypto::aws_lc_rs::default_provider(),
+    );
+    let before_key = &key.raw[..key.raw.len() - key.subject_public_key.data.len()];
+    let mut kinds =
+        (provider.signature_verification_algorithms.all.iter()).map(|it| it.public_key_alg_id());
+    let is_known = kinds.any(|kind| before_key.windows(kind.len()).any(|it| *it == *kind));
+    let is_weak = matches!(key.parsed(), Ok(PublicKey::RSA(it)) if !issuer_keys::is_usable_modulus(it.modulus));
+    ensure!(
+        is_known && !is_weak,
+        "its key is not plain RSA of 2,048 to 8,192 bits, P-256, P-384, P-521 or Ed25519"
+    );
+    Ok(())
 }
 
 /// A key's first entry goes by the key alone, as certificates and open connections name it.
@@ -62,27 +88,19 @@ fn insert(anchors: &mut Anchors, key: ClientId, variant: Hash, anchor: Vec<u8>) 
 }
 
 /// A JSON Web Key Set. Keys that are not for signatures are left out.
-pub fn of_issuer(text: &str) -> Result<Anchors> {
-    let mut anchors = Anchors::new();
-    for mut key in keys(text)? {
-        ensure!(
-            key.get("d").is_none() && key.get("k").is_none(),
-            "it holds a private key; give only the issuer's public keys"
-        );
-        // SPIFFE marks its keys for tokens so.
-        if key
-            .get("use")
-            .is_some_and(|it| it != "sig" && it != "jwt-svid")
-        {
-            continue;
-        }
-        // Chains are long, and nothing reads them.
-        key.as_object_mut().and_then(|it| it.remove("x5c"));
-        let jwk: Jwk = serde_json::from_value(key).context("a key is damaged")?;
-        if !can_verify(&jwk) {
-            continue;
-        }
-        DecodingKey::from_jwk(&jwk).context("a key is damaged")?;
+pub fn of_issuer(text: &str) -> Result<Listing> {
+    let mut listing = Listing::default();
+    for (place, key) in (1..).zip(keys(text)?) {
+        let called =
+            (key["kid"].as_str()).map_or(format!("key {place}"), |it| format!("key {it:?}"));
+        let jwk = match issuer_keys::read(key).context(called.clone())? {
+            Published::Usable(jwk) => jwk,
+            Published::NotForTokens => continue,
+            Published::Unusable(why) => {
+                listing.left_out.push(format!("{called}: {why}"));
+                continue;
+            }
+        };
         let name = format!(
             "{} {:?}",
             jwk.thumbprint(ThumbprintHash::SHA256)?,
@@ -90,33 +108,13 @@ pub fn of_issuer(text: &str) -> Result<Anchors> {
         );
         let algorithm = Hash::of("kedge algorithm", &jwk.common.key_algorithm);
         insert(
-            &mut anchors,
+            &mut listing.anchors,
             ClientId::of(&name),
             algorithm,
             serde_json::to_vec(&jwk)?,
         );
     }
-    checked(anchors)
-}
-
-/// A set with no such key is refused, since nobody could log in with it.
-fn can_verify(jwk: &Jwk) -> bool {
-    match &jwk.algorithm {
-        AlgorithmParameters::RSA(key) => {
-            rsa_number(&key.n).is_none_or(|it| (256..=1024).contains(&it.len()))
-        }
-        AlgorithmParameters::EllipticCurve(key) => {
-            matches!(key.curve, EllipticCurve::P256 | EllipticCurve::P384)
-        }
-        AlgorithmParameters::OctetKeyPair(key) => key.curve == EllipticCurve::Ed25519,
-        _ => false,
-    }
-}
-
-/// Without the zero byte that some issuers put in front, against RFC 7518.
-pub(super) fn rsa_number(text: &str) -> Option<Vec<u8>> {
-    let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
-    Some(bytes.into_iter().skip_while(|it| *it == 0).collect())
+    checked(listing)
 }
 
 /// At least one.
@@ -150,7 +148,10 @@ fn keys(text: &str) -> Result<Vec<Value>> {
     set["keys"].as_array().cloned().context(why)
 }
 
-fn checked(anchors: Anchors) -> Result<Anchors> {
-    check_anchors(&anchors).map_err(anyhow::Error::msg)?;
-    Ok(anchors)
+fn checked(listing: Listing) -> Result<Listing> {
+    if let (true, Some(why)) = (listing.anchors.is_empty(), listing.left_out.first()) {
+        bail!("nobody could log in with {why}");
+    }
+    check_anchors(&listing.anchors).map_err(anyhow::Error::msg)?;
+    Ok(listing)
 }

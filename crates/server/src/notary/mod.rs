@@ -3,6 +3,7 @@
 //! It keeps no state. A certificate only says who a client is, and nodes judge each request anew.
 
 pub mod anchors;
+mod issuer_keys;
 pub mod tokens;
 mod workers;
 
@@ -325,7 +326,8 @@ fn publish(
         Some(_) => anchors::of_issuer(file),
         None => anchors::of_bundle(file),
     };
-    let anchors = anchors.map_err(|why| invalid(format!("cannot use this file: {why:#}")))?;
+    let listed = anchors.map_err(|why| invalid(format!("cannot use this file: {why:#}")))?;
+    let anchors = listed.anchors;
     if anchors == named.anchors {
         return Ok((Verdict::Listed, Outcome::Asked));
     }

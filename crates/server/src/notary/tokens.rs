@@ -1,17 +1,17 @@
 //! From a signed token to the URI of its client.
 
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use jsonwebtoken::{
-    AlgorithmFamily, DecodingKey, Validation,
-    errors::ErrorKind,
+    AlgorithmFamily, DecodingKey, Header,
     jwk::{AlgorithmParameters, Jwk},
 };
 use kedge_core::{
     login::MAX_TOKEN_BYTES,
     policy::{ClientId, Named, Tokens, uri_prefix},
 };
-use serde_json::Value;
+use serde_json::{Map, Value};
 
-use super::anchors::rsa_number;
+use super::issuer_keys::{number, use_old_name};
 
 /// A Kubernetes token's namespace, service account and pod.
 pub const KUBERNETES_CLAIMS: [&str; 3] = [
@@ -33,7 +33,8 @@ pub fn verify(
     if token.len() > MAX_TOKEN_BYTES {
         return Err("a token is at most 16 KiB".into());
     }
-    let (claims, key) = signed_claims(token, issuer, terms)?;
+    let (claims, key) = signed_claims(token, issuer)?;
+    check_parties(&claims, terms)?;
     let now = time_ms as f64 / 1000.0;
     // † The library would judge these by the host's clock.
     if claims["exp"].as_f64().is_none_or(|end| now >= end) {
@@ -75,51 +76,65 @@ pub(super) fn segment_of(claims: &Value, name: &str) -> Result<String, String> {
     Ok(Tokens::segment(&text))
 }
 
-fn signed_claims(token: &str, issuer: &Named, terms: &Tokens) -> Result<(Value, ClientId), String> {
-    let header = jsonwebtoken::decode_header(token).map_err(|_| "that is not a signed JWT")?;
+/// The library's own parser refuses RFC 9864's names, so it only checks the signature.
+fn signed_claims(token: &str, issuer: &Named) -> Result<(Value, ClientId), String> {
+    let object = |part: &str| {
+        serde_json::from_slice::<Map<_, _>>(&BASE64_URL_SAFE_NO_PAD.decode(part).ok()?).ok()
+    };
+    let split = || {
+        let (message, signature) = token.rsplit_once('.')?;
+        let (header, claims) = message.split_once('.')?;
+        let mut header = object(header)?;
+        use_old_name(&mut header);
+        let header: Header = serde_json::from_value(header.into()).ok()?;
+        Some((header, object(claims)?, message.as_bytes(), signature))
+    };
+    let (header, claims, message, signature) = split().ok_or("that is not a signed JWT")?;
     if header.alg.family() == AlgorithmFamily::Hmac || header.crit.is_some() {
         return Err("a token must be signed by a public key, and have no critical header".into());
     }
-    let mut validation = Validation::new(header.alg);
-    validation.set_issuer(&[&terms.issuer]);
-    validation.set_audience(&[&terms.audience]);
-    validation.set_required_spec_claims(&["iss", "aud"]);
-    validation.validate_exp = false;
-    for (&id, jwk) in &issuer.anchors {
-        let Some(key) = key_for(jwk, &header) else {
-            continue;
-        };
-        let error = match jsonwebtoken::decode(token, &key, &validation) {
-            Ok(token) => return Ok((token.claims, id)),
-            Err(error) => error.into_kind(),
-        };
-        let Tokens {
-            issuer, audience, ..
-        } = terms;
-        return Err(match error {
-            ErrorKind::InvalidIssuer => format!("the token's issuer is not {issuer:?}"),
-            ErrorKind::InvalidAudience => format!(
-                "the token's audience is not {audience:?}: ask its issuer for a token with that one, \
-                 or have the admins run `kedge ca add-issuer` with the token's --audience, under a new name"
-            ),
-            ErrorKind::MissingRequiredClaim(claim) => format!("the token has no `{claim}`"),
-            _ => continue,
-        });
+    let verifies = |key| jsonwebtoken::crypto::verify(signature, message, &key, header.alg);
+    // † Anyone can write a token.
+    let has_signed = |jwk| key_for(jwk, &header).is_some_and(|it| verifies(it).unwrap_or(false));
+    match issuer.anchors.iter().find(|it| has_signed(it.1)) {
+        Some((&id, _)) => Ok((claims.into(), id)),
+        None => Err(format!(
+            "no listed key of issuer {} signed the token; if its keys have changed, they must be listed again",
+            issuer.name
+        )),
     }
-    Err(format!(
-        "no listed key of issuer {} signed the token; if its keys have changed, they must be listed again",
-        issuer.name
-    ))
 }
 
-fn key_for(jwk: &[u8], header: &jsonwebtoken::Header) -> Option<DecodingKey> {
+fn check_parties(
+    claims: &Value,
+    Tokens {
+        issuer, audience, ..
+    }: &Tokens,
+) -> Result<(), String> {
+    // † Its issuer signs tokens for other services too, with the same key.
+    let names = |claim: &str, wanted: &String| match &claims[claim] {
+        Value::Null => Err(format!("the token has no `{claim}`")),
+        Value::Array(all) => Ok(all.iter().any(|it| it == wanted)),
+        one => Ok(one == wanted),
+    };
+    match (names("iss", issuer)?, names("aud", audience)?) {
+        (true, true) => Ok(()),
+        (false, _) => Err(format!("the token's issuer is not {issuer:?}")),
+        (_, false) => Err(format!(
+            "the token's audience is not {audience:?}: ask its issuer for a token with that one, \
+             or have the admins run `kedge ca add-issuer` with the token's --audience, under a new name"
+        )),
+    }
+}
+
+fn key_for(jwk: &[u8], header: &Header) -> Option<DecodingKey> {
     let jwk: Jwk = serde_json::from_slice(jwk).ok()?;
     let is_named =
         (jwk.common.key_id.as_ref().zip(header.kid.as_ref())).is_none_or(|(a, b)| a == b);
     let is_for_it = (jwk.common.key_algorithm).is_none_or(|it| it == header.alg.into());
     let key = match &jwk.algorithm {
         AlgorithmParameters::RSA(key) => {
-            DecodingKey::from_rsa_raw_components(&rsa_number(&key.n)?, &rsa_number(&key.e)?)
+            DecodingKey::from_rsa_raw_components(&number(&key.n)?, &number(&key.e)?)
         }
         _ => DecodingKey::from_jwk(&jwk).ok()?,
     };

@@ -1,0 +1,180 @@
+//! A key that is published either works or is refused, and a token needs all that vouches for it.
+
+use std::process::Command;
+
+use base64::{
+    Engine,
+    prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD},
+};
+use jsonwebtoken::{Algorithm, EncodingKey};
+use kedge_core::policy::{Named, Tokens};
+use kedge_server::notary::{anchors, tokens};
+use rcgen::KeyPair;
+use serde_json::{Value, json};
+
+fn encode(bytes: impl AsRef<[u8]>) -> String {
+    BASE64_URL_SAFE_NO_PAD.encode(bytes)
+}
+
+fn list(keys: &[Value]) -> Result<anchors::Listing, String> {
+    anchors::of_issuer(&json!({"keys": keys}).to_string()).map_err(|it| format!("{it:#}"))
+}
+
+fn token(key: &KeyPair, name: &str, claims: Value) -> String {
+    let message = [json!({"alg": name}), claims].map(|it| encode(it.to_string()));
+    let (message, der) = (message.join("."), key.serialize_der());
+    let (key, algorithm) = match name {
+        "ES256" => (EncodingKey::from_ec_der(&der), Algorithm::ES256),
+        _ => (EncodingKey::from_ed_der(&der), Algorithm::EdDSA),
+    };
+    let signature = jsonwebtoken::crypto::sign(message.as_bytes(), &key, algorithm);
+    format!("{message}.{}", signature.unwrap())
+}
+
+fn claims() -> Value {
+    json!({"iss": "i", "aud": "a", "exp": 9, "sub": "job"})
+}
+
+fn log_in(key: Value, token: &str) -> Result<String, String> {
+    let issuer = Named {
+        twins: Default::default(),
+        presumed_twins: Default::default(),
+        is_separate: false,
+        name: "ci".parse().unwrap(),
+        anchors: list(&[key])?.anchors,
+        as_of_ms: 0,
+        keeper: None,
+        tokens: None,
+    };
+    let terms = Tokens {
+        issuer: "i".into(),
+        audience: "a".into(),
+        claims: vec!["sub".into()],
+        lifetime_seconds: 600,
+    };
+    tokens::verify(token, &issuer, &terms, 0).map(|it| it.0)
+}
+
+fn edwards() -> (KeyPair, Value) {
+    let key = KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
+    let listed = json!({"kty": "OKP", "crv": "Ed25519", "x": encode(key.public_key_raw())});
+    (key, listed)
+}
+
+fn with(mut object: Value, name: &str, value: impl Into<Value>) -> Value {
+    object[name] = value.into();
+    object
+}
+
+#[test]
+fn a_curves_key_works_however_its_coordinates_are_spelt() {
+    let mut keys =
+        std::iter::repeat_with(|| KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap());
+    let key = keys.find(|it| it.public_key_raw()[1] == 0).unwrap();
+    let (x, y) = key.public_key_raw()[1..].split_at(32);
+    let usual = json!({"kty": "EC", "crv": "P-256", "x": encode(x), "y": encode(y)});
+    for (name, value) in [
+        ("x", json!(encode(&x[1..]))),
+        ("y", json!(encode([&[0], y].concat()))),
+        ("y", json!(BASE64_STANDARD.encode(y))),
+        ("d", Value::Null),
+        ("use", Value::Null),
+    ] {
+        let spelt = with(usual.clone(), name, value);
+        let uri = log_in(spelt.clone(), &token(&key, "ES256", claims()));
+        assert_eq!(uri.as_deref(), Ok("oidc://ci/job"), "{spelt}");
+        let [ours, its] = [spelt, usual.clone()].map(|it| list(&[it]).unwrap().anchors);
+        assert_eq!(ours, its);
+    }
+}
+
+#[test]
+fn ed25519_goes_by_either_name() {
+    let (key, listed) = edwards();
+    for of_key in ["Ed25519", "EdDSA"] {
+        for of_token in ["Ed25519", "EdDSA"] {
+            let token = token(&key, of_token, claims());
+            log_in(with(listed.clone(), "alg", of_key), &token).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_key_that_could_verify_nothing_is_never_listed() {
+    let (good, point) = (edwards().1, encode([7; 32]));
+    let rsa = |n: &[u8], e: &str| json!({"kty": "RSA", "n": encode(n), "e": e});
+    for damaged in [
+        json!({"kty": "EC", "crv": "P-256", "x": point, "y": point}),
+        with(good.clone(), "x", encode([7; 31])),
+        rsa(&[255; 256], "Ag"),
+        rsa(&[254; 256], "AQAB"),
+    ] {
+        let refusal = list(&[good.clone(), damaged.clone()]).err();
+        assert!(
+            refusal.is_some_and(|it| it.contains("key 2: it is damaged")),
+            "{damaged}"
+        );
+    }
+    for unusable in [
+        with(edwards().1, "alg", "ES256"),
+        with(rsa(&[255; 256], "AQAB"), "alg", "RS1"),
+        rsa(&[127; 256], "AQAB"),
+        json!({"kty": "EC", "crv": "P-521", "x": point, "y": point}),
+    ] {
+        let unusable = with(unusable, "kid", "next");
+        let listing = list(&[good.clone(), unusable.clone()]).unwrap();
+        assert_eq!((listing.anchors.len(), listing.left_out.len()), (1, 1));
+        assert!(list(&[unusable]).is_err_and(|it| it.contains(r#"key "next""#)));
+    }
+}
+
+#[test]
+fn a_root_that_could_verify_nothing_is_never_listed() {
+    let root = |key: &str| {
+        let line = format!(
+            "req -x509 -nodes -subj /CN=root -addext basicConstraints=CA:TRUE -keyout - -newkey {key}"
+        );
+        let made = Command::new("openssl").args(line.split(' ')).output();
+        String::from_utf8(made.unwrap().stdout).unwrap()
+    };
+    let curve = |name| root(&format!("ec -pkeyopt ec_paramgen_curve:{name}"));
+    let good = [
+        root("rsa:2048"),
+        root("ed25519"),
+        curve("P-256"),
+        curve("P-521"),
+    ]
+    .concat();
+    for bad in [root("rsa:1024"), root("ed448"), curve("secp256k1")] {
+        let listing = anchors::of_bundle(&(good.clone() + &bad)).unwrap();
+        assert_eq!((listing.anchors.len(), listing.left_out.len()), (4, 1));
+        assert!(anchors::of_bundle(&bad).is_err());
+    }
+}
+
+#[test]
+fn a_token_needs_its_signature_its_issuer_and_its_audience() {
+    let (key, listed) = edwards();
+    let of = |claims| log_in(listed.clone(), &token(&key, "EdDSA", claims));
+    of(with(claims(), "aud", ["other", "a"])).unwrap();
+    for name in ["iss", "aud"] {
+        for value in [
+            json!("other"),
+            json!(["other"]),
+            json!([]),
+            json!(7),
+            Value::Null,
+        ] {
+            assert!(
+                of(with(claims(), name, value.clone())).is_err(),
+                "{name}: {value}"
+            );
+        }
+    }
+    let forged = token(&edwards().0, "EdDSA", claims());
+    assert!(
+        log_in(listed, &forged)
+            .unwrap_err()
+            .contains("no listed key")
+    );
+}
