@@ -898,3 +898,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The Kubernetes KMS guide's certificate ended unannounced](bugs/the-kms-guide-ended-in-90-days.md)
 - [An issuer's key got "Done", and verified nothing](bugs/listed-keys-that-verified-nothing.md)
 - [Tokens that called their algorithm Ed25519 were refused](bugs/ed25519-by-its-own-name.md)
+- [A ballast with holes was trusted](bugs/a-hollow-ballast-was-trusted.md)
+- [A disk without inodes stopped reads, with no warning](bugs/no-inodes-stopped-reads.md)

@@ -391,6 +391,57 @@ mod in_a_mount_namespace {
     }
 
     #[test]
+    fn disks_without_inodes_are_warned_of_and_reads_and_deletes_go_on_even_after_a_restart() {
+        unshared("-rm", || {
+            let mut cluster = Cluster::with(&["--nodes", "1"]);
+            let node = cluster.manifest.nodes[0].clone();
+            let kill = |cluster: &mut Cluster| cluster.kill(&cluster.manifest.nodes[0].clone());
+            let shell = |line: &str| {
+                let (mut command, line) = (
+                    Command::new("sh"),
+                    format!("cd '{}'/..; {line}", node.data.display()),
+                );
+                command.args(["-ec", &line]).run().ok();
+            };
+            kill(&mut cluster);
+            shell(
+                "cp -a data old; mount -t tmpfs -o size=256m,nr_inodes=300 small data; rm -rf old/ballast*; cp -a old/. data",
+            );
+            cluster.restart(&node);
+            let (curl, value) = (cluster.curl("demo", 0), "x".repeat(60_000));
+            for name in ["kept", "deleted"] {
+                wait_until("a write", || curl.put(name, &value).status == 200);
+            }
+            wait_until("its ballast", || node.data.join("ballast").exists());
+            let fill = "mkdir -p data/other; seq -f data/other/$$-%g 300 | xargs touch || true";
+            shell(fill);
+            wait_until("a warning", || {
+                cluster.admin(&["status"]).text().contains("no inodes")
+            });
+            wait_until("a refusal", || {
+                String::from_utf8_lossy(&curl.put("more", &value).body).contains("nearly full")
+            });
+
+            // A boot begins new files.
+            kill(&mut cluster);
+            shell(fill);
+            cluster.restart(&node);
+            let ask = |method, name| {
+                curl.request(method, &format!("/v1/secrets/{name}"), &[], b"")
+                    .status
+            };
+            wait_until("a delete", || {
+                [200, 404].contains(&ask("DELETE", "deleted"))
+            });
+            assert_eq!([ask("GET", "kept"), ask("GET", "deleted")], [200, 404]);
+            shell("rm -r data/other");
+            wait_until("a write", || curl.put("more", &value).status == 200);
+            kill(&mut cluster);
+            detach(&node);
+        });
+    }
+
+    #[test]
     fn a_node_that_is_stuck_for_room_serves_again_by_the_advice_of_status() {
         unshared("-rm", || {
             let mut cluster = Cluster::start();

@@ -88,6 +88,7 @@ impl Ballast {
     /// Fills it up, as far as there is room. Returns what is free then, with the spare, if the disk tells.
     pub fn refill(&self, disk: &dyn Disk, needs: Needs, tuning: &Tuning) -> Option<u64> {
         let account = &mut *self.account.lock();
+        disk.hold_spare_files();
         let (free, held) = (disk.free_bytes()?, disk.ballast());
         let (unused, space) = (
             free.saturating_add(held),

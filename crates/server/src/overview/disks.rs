@@ -139,7 +139,7 @@ fn room(status: &Status) -> Vec<Finding> {
                 some_of(&short),
                 size(room)
             ),
-            "enlarge the disks, or have apps delete secrets",
+            "enlarge the disks, or have apps delete secrets; if one has room, `df -i` may show that it has no inodes",
         ));
     }
     let quotas = status.view.policy.apps.values().map(|app| app.quota);
