@@ -5,6 +5,7 @@
 
 mod apps;
 mod dials;
+mod gate;
 mod ignored;
 mod rest;
 mod roll_call;
@@ -66,6 +67,7 @@ pub(super) struct Pool {
     /// The one that the client now is.
     pub app: Option<Arc<str>>,
     search: Search,
+    way: gate::Way,
     roll_call: Option<roll_call::RollCall>,
     dials: Vec<Dial>,
     activity: rest::Activity,
@@ -119,6 +121,7 @@ impl Pool {
             seeds: Seeds::new(config.seeds),
             last_id: 0,
             search: Search::new(now),
+            way: gate::Way::default(),
             roll_call: None,
             unpolled: false,
             upkeep_at: now + UPKEEP_BUSY,
@@ -440,5 +443,6 @@ impl Pool {
             link.member = self.atlas.member(key);
             link.vouched = self.vouched.iter().find(|it| it.0 == key).map(|it| it.1);
         }
+        self.learn_way();
     }
 }

@@ -116,6 +116,9 @@ impl Pool {
         if now < self.search.paused_until {
             return;
         }
+        if !self.is_paced(now) {
+            self.dial_gate(self.need(now), now);
+        }
         // Silent sessions and a silent dial: the cause may be overload, which more dials would feed.
         let is_ignored = |link: &Link| link.unanswered().is_some_and(|since| now - since < STALL);
         let is_to_a_link = |dial: &Dial| self.links.iter().any(|it| it.address == dial.address);

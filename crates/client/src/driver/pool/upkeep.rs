@@ -32,6 +32,7 @@ impl Pool {
         self.pass_over_refusers(now);
         let is_probing = self.settle(&is_awaited, now);
         let wanted = self.wanted(now);
+        self.keep_up_through_gate(self.may_dial_spare(now), now);
         if self.is_being_left(now) {
             self.replace_leavers(&wanted, now);
         } else if self.may_dial_spare(now) {
@@ -260,8 +261,9 @@ impl Pool {
         let link_to = |node| self.links.iter().find(|link| link.is_current_to(node));
         let candidates = regions.into_iter();
         let candidates = candidates.flat_map(|region| self.atlas.candidates(region, now));
-        let mut wanted: Vec<_> = candidates
-            .map(|entry| entry.incarnation)
+        let held = self.confined_to();
+        let others = (candidates.map(|entry| entry.incarnation)).filter(|it| !held.contains(it));
+        let mut wanted: Vec<_> = (held.iter().copied().chain(others))
             .filter(|&node| link_to(node).is_none_or(|link| link.health != Health::Leaving))
             .take(WARM_LINKS + 1)
             .collect();
