@@ -11,4 +11,4 @@
 **Cost and what stays.** Format 6, and a signature for each status. While a recovery is due or under way, no receipt is needed. A true admin who has not used their profile since `admin set` has none, and sends just what a false one does, so one of the two must be misjudged. Refusing would leave a thief served when the recovery ends, and a revocation can be undone.
 Such a true admin now waits during a cold start, where she passed before. That is `known_issue_a_forgotten_admin_without_a_receipt_cannot_revoke`.
 
-**Test.** `admins_whose_set_was_only_signed_revoke_nobody_during_a_cold_start` and `new_admins_revoke_on_a_registry_that_has_forgotten_them`. What stays is `known_issue_admins_whose_set_was_signed_can_revoke_during_a_recovery`.
+**Test.** `admins_whose_set_was_only_signed_revoke_nobody_during_a_cold_start` and `new_admins_revoke_on_a_registry_that_has_forgotten_them`. What stays is `known_issue_admins_whose_set_was_signed_can_revoke_during_a_recovery`. Both were [fixed later](a-line-travelled-without-its-receipt.md).

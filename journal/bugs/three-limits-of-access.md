@@ -25,5 +25,5 @@ The command has the same backup and clock in both, so it picks the same first ve
 
 ## What a second model found
 It checked these proofs, and neither is whole, so both are known issues again.
-- **Heirs.** The two runs exist only because `admin set` takes effect before the heirs have receipts. With two steps, in which an heir takes office only once she has fetched hers, the registry could refuse everyone without one. Not built.
+- **Heirs.** The two runs exist only because `admin set` takes effect before the heirs have receipts. With two steps, in which an heir takes office only once she has fetched hers, the registry could refuse everyone without one. [The fix](a-line-travelled-without-its-receipt.md) needed no second step.
 - **The second restore.** The proof holds only for unboundedly many recoveries. The test fails after one, which a recovery that starts its versions from the admin's clock, as a restore does, would avoid. That turned out [not to be enough](a-restore-asked-only-one-note.md).

@@ -16,6 +16,7 @@ mod drills;
 mod export;
 mod folders;
 mod forgetting;
+mod forgotten_admins;
 mod genesis;
 mod history;
 mod http;

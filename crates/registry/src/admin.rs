@@ -54,8 +54,8 @@ pub const FOR_NOW: &str = "for now, ";
 /// A replica says so by its own state, which may be behind.
 pub const NO_ADMIN: &str =
     "this key is not one of the cluster's admins, nor a delegate for this: use another profile";
-/// To heirs, from a registry that the key nodes bear out.
-pub const NOT_IN_OFFICE: &str = "the `admin set` that names this key has not been carried out here: have a present admin finish it, or if the cluster has gone back, run `kedge recover` first";
+/// To heirs without a receipt.
+pub const NOT_IN_OFFICE: &str = "the `admin set` that names this key has not been carried out here: have a present admin finish it, or if the cluster has gone back, use another admin's logbook file or run `kedge recover` first";
 /// Begins what a recovery waits for when the wrong admins have signed it.
 pub(crate) const NEWER_ADMINS: &str =
     "the key nodes know of newer admins, or other admins, than those who signed";
@@ -166,6 +166,9 @@ pub enum Answer {
     /// The order was carried out, now or earlier, by this epoch.
     Done {
         epoch: u64,
+        /// For an `admin set`, whose last signer may be among those who leave.
+        #[serde(with = "kedge_core::format::since_7")]
+        receipts: Receipts,
     },
     /// The cause and the next step. Nothing was changed.
     Refused(String),

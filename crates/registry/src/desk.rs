@@ -16,6 +16,8 @@ use kedge_core::{
     crypto::{Signed, UnsealKey},
     custody::Duty,
     deposit::Deposit,
+    format::Format,
+    foundings::sets,
     ids::{Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::Caller,
     trust::{Endorsed, Succession},
@@ -49,7 +51,6 @@ const MAX_ORDER_BYTES: usize = 1 << 20;
 const MAX_SUCCESSIONS: usize = 256;
 
 const ON_PROBATION: &str = "the registry has restarted, and takes this order once a majority of key nodes store blocks again";
-const OFFICE_IN_DOUBT: &str = "the registry has restarted, and does not know the `admin set` that names this key: start the key nodes, or run `kedge recover`";
 const BEFORE_GENESIS: &str = "the registry has gone back to before the cluster's first start, and takes this order once `kedge recover` has begun";
 const AWAITS_REMOVAL: &str = "a majority of the other members must first hold all the data";
 
@@ -57,6 +58,8 @@ pub(crate) struct Desk {
     pub challenge: Nonce,
     /// The changes of admins that this replica's folder remembers, verified.
     pub remembered: Vec<Succession>,
+    /// For those. Each is checked when it is used.
+    pub receipts: Receipts,
     open_root: later_roots::Opener,
     keeper_key: Option<UnsealKey>,
     calls: Vec<OpenCall>,
@@ -113,6 +116,7 @@ impl Desk {
         Self {
             challenge,
             remembered: Vec::new(),
+            receipts: Receipts::default(),
             open_root: Box::new(|_| None),
             keeper_key: None,
             calls: Vec::new(),
@@ -339,10 +343,7 @@ impl Registry {
             return Some(Answer::Refused(NO_ADMIN.into()));
         }
         if is_confirmed && self.acts_before_office(call) {
-            return match self.state().is_on_probation() {
-                true => is_late.then(|| Answer::Pending(OFFICE_IN_DOUBT.into())),
-                false => Some(Answer::Refused(NOT_IN_OFFICE.into())),
-            };
+            return Some(Answer::Refused(NOT_IN_OFFICE.into()));
         }
         match &mut call.wish {
             Wish::Status { is_whole } if is_confirmed || is_late => {
@@ -350,14 +351,15 @@ impl Registry {
                 if !*is_whole {
                     Arc::make_mut(&mut status.view).policy = Arc::new(status.view.policy.outline());
                 }
+                status.receipts = self.receipts();
                 // A profile learns of `admin set` only from the registry, and needs it to sign a recovery.
                 let remembered = &self.desk.remembered;
                 if remembered.len() > status.view.policy.successions.len()
                     && self.is_heir(&call.session.admin, remembered)
                 {
                     status.forgotten_successions.clone_from(remembered);
+                    status.receipts.include(&self.desk.receipts);
                 }
-                status.receipts = Receipts::of(&status.view, &self.root, &self.cluster());
                 Some(Answer::Status(Box::new(status)))
             }
             Wish::Root(platform) if is_confirmed && !is_late => self.root_for(platform),
@@ -394,7 +396,7 @@ impl Registry {
         }
     }
 
-    /// † Heirs may be admins who were never put in office. Only a registry in doubt has to take their word.
+    /// † Heirs may be admins who were never put in office.
     fn acts_before_office(&self, call: &OpenCall) -> bool {
         let (state, key) = (self.state(), &call.session.admin);
         let policy = &state.view.policy;
@@ -409,20 +411,39 @@ impl Registry {
             }
             _ => false,
         };
-        let is_in_doubt = !state.is_open() || !self.genesis.admits(&state.view.secret);
-        // † A revocation can't wait, and can be undone. The audit trail's keys can't be taken back.
-        let is_excused = is_in_doubt && matches!(call.wish, Wish::Order(_));
-        needs_office && !is_excused && !self.has_taken_office(&call.session)
+        needs_office && !self.has_taken_office(&call.session)
     }
 
     /// By an `admin set` that the log has forgotten.
     fn has_taken_office(&self, session: &Session) -> bool {
         let (key, known) = (&session.admin, self.view().policy.successions.len());
-        let mut forgotten = session.successions.iter().skip(known).map(|it| &it.admins);
-        self.is_heir(key, &self.desk.remembered)
-            || (self.is_heir(key, &session.successions)
-                && forgotten
-                    .any(|it| it.keys.contains(key) && session.receipts.show(it, &self.trust)))
+        let claims = [
+            (&session.successions, &session.receipts),
+            (&self.desk.remembered, &self.desk.receipts),
+        ];
+        claims.into_iter().any(|(line, receipts)| {
+            let mut forgotten = line.iter().skip(known).map(|it| &it.admins);
+            // † Also for the folder's line, since its host can put any signed set there.
+            self.is_heir(key, line)
+                && forgotten.any(|it| it.keys.contains(key) && receipts.show(it, &self.trust))
+        })
+    }
+
+    /// For the admins in office.
+    pub fn receipts(&self) -> Receipts {
+        Receipts::of(&self.view().policy.successions, &self.root, &self.cluster())
+    }
+
+    fn done(&self, order: &Order, epoch: u64) -> Answer {
+        let (view, mut receipts) = (self.view(), Receipts::default());
+        if let Action::ReplaceAdmins(next) = &order.action
+            && view.format >= Format::V7
+            && let Some(at) = sets(&view.policy.successions).position(|it| *it == next.admins)
+        {
+            // † Otherwise new admins would have their line, and no proof of it.
+            receipts = Receipts::of(&view.policy.successions[..=at], &self.root, &self.cluster());
+        }
+        Answer::Done { epoch, receipts }
     }
 
     fn is_still_entitled(&self, call: &OpenCall) -> bool {
@@ -493,9 +514,9 @@ impl Registry {
                 None if state.has_replaced(&order.signed.order) => {
                     Some(Answer::Refused(OVERTAKEN.into()))
                 }
-                None if is_recovery => state.is_open().then_some(Answer::Done {
-                    epoch: state.view.epoch,
-                }),
+                None if is_recovery => {
+                    (state.is_open()).then(|| self.done(&order.signed.order, state.view.epoch))
+                }
                 // † Until then the sequencer may not know of it, and take the client's writes.
                 None if order.signed.order.action.terms().cuts_clients
                     && !state.is_judged(record.epoch) =>
@@ -506,9 +527,7 @@ impl Registry {
                     None
                 }
                 None if self.awaits_removal(order) => None,
-                None => Some(Answer::Done {
-                    epoch: record.epoch,
-                }),
+                None => Some(self.done(&order.signed.order, record.epoch)),
             };
         }
         if state.has_later_recovery(&order.signed.order) {

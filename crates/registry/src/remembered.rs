@@ -2,18 +2,19 @@
 
 use kedge_core::{ids::NodeId, roots::Roots, trust::Succession, view::View};
 
-use crate::{Registry, state::MIGRATED_GROUP};
+use crate::{Registry, admin::Receipts, state::MIGRATED_GROUP};
 
 impl Registry {
     /// Its host may have changed any of this. It adds only what the admins have signed, or a platform that holds the root.
     pub fn remembering(
         mut self,
-        successions: &[Succession],
+        (successions, receipts): (&[Succession], &Receipts),
         replicas: &[NodeId],
         roots: &Roots,
     ) -> Self {
         if self.trust.admins_after(successions).is_ok() {
             self.desk.remembered = successions.to_vec();
+            self.desk.receipts.clone_from(receipts);
         }
         let (former, view) = (roots.former_replicas.clone(), &self.group.machine().view);
         self.fellows.remember(replicas.to_vec(), former, view);

@@ -1,7 +1,7 @@
 //! The file `genesis-CLUSTER.pem`, by which a server's or an admin's folder remembers the master secret's hash.
 //!
-//! `replicas-CLUSTER.pem` beside it remembers who the registry is. Both are outside the data folder, so
-//! they are still there when that is wiped or restored.
+//! `replicas-CLUSTER.pem` beside it remembers who the registry is, and a replica's `receipts-CLUSTER.pem` that those
+//! admins took office. All are outside the data folder, so they are still there when that is wiped or restored.
 
 use std::{
     path::{Path, PathBuf},
@@ -19,7 +19,7 @@ use kedge_core::{
     trust::{Succession, TrustRoot},
     view::View,
 };
-use kedge_registry::admin::{Lineup, Logbook};
+use kedge_registry::admin::{Lineup, Logbook, Receipts};
 use serde::{Deserialize, Serialize};
 
 use crate::files::Stored;
@@ -40,6 +40,10 @@ impl Stored for Memo {
 
 impl Stored for Logbook {
     const KIND: &'static str = "logbook";
+}
+
+impl Stored for Receipts {
+    const KIND: &'static str = "receipts";
 }
 
 /// From the newest view that was seen.
@@ -92,6 +96,8 @@ pub struct Memory {
     name: String,
     registry_name: String,
     registry: Option<Arc<RegistryMemo>>,
+    receipts_name: String,
+    receipts: Receipts,
     /// The format at which the cluster began.
     first: Format,
     first_replicas: Vec<NodeId>,
@@ -107,7 +113,10 @@ impl Memory {
         let memo = read_if_there(&folder.join(&name))?;
         let registry_name = format!("replicas-{:.8}.pem", root.cluster());
         let registry = read_if_there(&folder.join(&registry_name))?;
+        let receipts_name = format!("receipts-{:.8}.pem", root.cluster());
         Ok(Self {
+            receipts: read_if_there(&folder.join(&receipts_name))?.unwrap_or_default(),
+            receipts_name,
             folder: folder.into(),
             registry_name,
             registry: registry.map(Arc::new),
@@ -171,6 +180,18 @@ impl Memory {
         let is_news =
             has_lineup && self.note_registry(view.epoch, Lineup::of(policy), &policy.custody.roots);
         if self.note_secret(view) | is_news {
+            self.save();
+        }
+    }
+
+    pub(crate) fn receipts(&self) -> &Receipts {
+        &self.receipts
+    }
+
+    pub(crate) fn note_receipts(&mut self, receipts: &Receipts) {
+        let before = self.receipts.clone();
+        self.receipts.include(receipts);
+        if self.receipts != before {
             self.save();
         }
     }
@@ -261,6 +282,9 @@ impl Memory {
     /// Hands it on to a new machine's or issuer's folder.
     pub fn copy_to(&self, folder: &Path) -> Result<()> {
         (self.memo).map_or(Ok(()), |it| it.write(&folder.join(&self.name)))?;
+        if self.receipts != Receipts::default() {
+            self.receipts.write(&folder.join(&self.receipts_name))?;
+        }
         (self.registry.as_ref()).map_or(Ok(()), |it| it.write(&folder.join(&self.registry_name)))
     }
 }

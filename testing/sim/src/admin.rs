@@ -208,7 +208,7 @@ impl World {
                 errand.order = Some((status.replica, order));
                 self.call(id as usize);
             }
-            (Answer::Done { epoch }, action) => {
+            (Answer::Done { epoch, .. }, action) => {
                 tracing::info!("done at epoch {epoch}: {action}");
                 require!(
                     NothingLost,

@@ -11,7 +11,7 @@ use kedge_core::{
     trust::{AdminSet, Endorsed, RegistryRoot, Succession, TrustRoot},
     view::View,
 };
-use kedge_registry::admin::{Logbook, Status};
+use kedge_registry::admin::{Logbook, Receipts, Status};
 use kedge_server::{
     files::{self, IssuerCredential, SealedRoot, Stored},
     genesis::Memory,
@@ -60,6 +60,9 @@ impl Stored for AdminKey {
 /// How the present admins follow from the trust root, kept so that signing needs no registry.
 #[derive(Serialize, Deserialize)]
 struct Successions(Vec<Succession>);
+
+/// It follows the successions' block, which is all that release 0.6.0 reads.
+const RECEIPTS_BLOCK: &str = "-----BEGIN KEDGE RECEIPTS";
 
 impl Stored for Successions {
     const KIND: &'static str = "admin successions";
@@ -188,7 +191,10 @@ impl Operator {
         let stored = path.exists().then(|| Logbook::read(&path)).transpose();
         let stored = stored.context("copy that file from another admin's folder, or delete it")?;
         let mut logbook = stored.unwrap_or_default();
-        logbook.include(&self.own_successions()?);
+        let (line, receipts) = self.own_line()?;
+        logbook.include(&line);
+        // † A copy of the profile may be all that a forgotten admin has.
+        logbook.receipts.include(&receipts);
         Ok(logbook)
     }
 
@@ -208,23 +214,27 @@ impl Operator {
             tracing::warn!("cannot note the cluster's recoveries, admins and members: {error:#}");
         }
         // The profile itself has one line, so that a copy of it works without its folder.
-        let line = self.likeliest_line(&logbook);
-        if line != self.own_successions()? {
-            let text = Successions(line).to_text();
+        let (line, receipts) = (self.likeliest_line(&logbook), &logbook.receipts);
+        if (line.clone(), receipts.clone()) != self.own_line()? {
+            let text = Successions(line).to_text() + &receipts.to_text();
             self.rewrite("successions", &text, "note the new admins in");
             self.settings.successions = Some(text);
         }
         Ok(logbook)
     }
 
-    fn own_successions(&self) -> Result<Vec<Succession>> {
+    fn own_line(&self) -> Result<(Vec<Succession>, Receipts)> {
         let Some(text) = &self.settings.successions else {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         };
-        let known = Successions::from_text(text);
-        let mut known = known.context("cannot use the profile's successions")?.0;
+        let unusable = "cannot use the profile's successions";
+        let mut known = Successions::from_text(text).context(unusable)?.0;
         self.trust().trim(&mut known);
-        Ok(known)
+        let receipts = (text.find(RECEIPTS_BLOCK)).map(|at| Receipts::from_text(&text[at..]));
+        Ok((
+            known,
+            receipts.transpose().context(unusable)?.unwrap_or_default(),
+        ))
     }
 
     /// The admins to whom `successions` lead.

@@ -23,7 +23,7 @@ use kedge_core::{
 };
 use kedge_registry::admin::{
     Action, ActionRecord, Answer, Call, FOR_NOW, Footing, GOES_ON_SOON, Member, Members, NO_ADMIN,
-    NOT_TAKEN_UP, Order, Outlook, Status, Trail,
+    NOT_TAKEN_UP, Order, Outlook, Receipts, Status, Trail,
 };
 use kedge_registry::held::{HELD, is_held};
 use kedge_server::{
@@ -391,15 +391,19 @@ impl Registry {
 
     /// Repeats the order until it is decided, and returns the epoch that shows it.
     pub fn carry_out(&self, order: &Endorsed<Order>) -> Result<u64> {
+        Ok(self.carry_out_with_receipts(order)?.0)
+    }
+
+    pub fn carry_out_with_receipts(&self, order: &Endorsed<Order>) -> Result<(u64, Receipts)> {
         self.pursue(None, Call::Order(Box::new(order.clone())), PATIENCE)
     }
 
     /// As [`Self::carry_out`], at the replica that gave the challenge.
     pub fn recover(&self, challenge: Nonce, call: Call) -> Result<u64> {
-        self.pursue(Some(self.slot_of(challenge)?), call, RECOVERY_PATIENCE)
+        Ok((self.pursue(Some(self.slot_of(challenge)?), call, RECOVERY_PATIENCE)?).0)
     }
 
-    fn pursue(&self, slot: Option<u8>, call: Call, patience: Duration) -> Result<u64> {
+    fn pursue(&self, slot: Option<u8>, call: Call, patience: Duration) -> Result<(u64, Receipts)> {
         let (start, mut told, sent) = (Instant::now(), String::new(), self.admin.sent());
         let mut limit = patience;
         loop {
@@ -409,9 +413,9 @@ impl Registry {
                 call => call,
             };
             let obstacle = match self.call(slot, call) {
-                Ok(Answer::Done { epoch }) => {
+                Ok(Answer::Done { epoch, receipts }) => {
                     crate::exit::note_change();
-                    return Ok(epoch);
+                    return Ok((epoch, receipts));
                 }
                 Ok(Answer::Pending(obstacle)) => obstacle,
                 // † An earlier copy may be in the log already, or on its way there.

@@ -7,6 +7,7 @@ mod load;
 pub mod old;
 mod process;
 pub mod settings;
+pub mod snapshots;
 pub mod vault;
 
 use std::{

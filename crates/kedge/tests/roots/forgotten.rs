@@ -1,30 +1,18 @@
 //! A rollback that takes a root from every server.
 
-use std::{fs, path::Path, process::Command};
+use std::fs;
 
-use rustix::process::Signal;
 use serde_json::Value;
 
 use super::{admin, await_root};
-use crate::common::{Cluster, Run, wait_until};
-
-fn copy(from: &Path, to: &Path) {
-    Command::new("cp").arg("-aT").args([from, to]).run().ok();
-}
+use crate::common::{
+    Cluster,
+    snapshots::{copy, put_back, while_stopped},
+    wait_until,
+};
 
 fn read(cluster: &Cluster, name: &str) {
     wait_until("a read", || cluster.curl("demo", 0).get(name).status == 404);
-}
-
-/// Does this to each server's folder while all are stopped.
-fn while_stopped(cluster: &mut Cluster, each: impl Fn(&Path, &Path)) {
-    let all = |it: &Cluster| [it.manifest.nodes.clone(), it.manifest.registry.clone()].concat();
-    for (number, server) in all(cluster).iter().enumerate() {
-        cluster.stop(server, Signal::TERM);
-        let old = cluster.path(&format!("old-{number}"));
-        each(server.data.parent().unwrap(), &old);
-    }
-    all(cluster).iter().for_each(|it| cluster.restart(it));
 }
 
 #[test]
@@ -48,8 +36,7 @@ fn the_audit_records_under_a_root_that_every_server_forgets_are_read_and_marked(
         if trail.starts_with(folder) {
             copy(&trail, &kept);
         }
-        fs::remove_dir_all(folder).unwrap();
-        copy(old, folder);
+        put_back(folder, old);
     });
     read(&cluster, "afterwards");
     assert_eq!(

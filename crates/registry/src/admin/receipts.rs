@@ -1,12 +1,14 @@
 //! The registry's word that an `admin set` was carried out. Its signatures show only that it could have been.
+//!
+//! Whatever tells of new admins brings their receipt too: the order's answer, a status, a profile and a replica's folder.
+//! So a registry that has forgotten them need take nobody's word.
 
 use std::collections::BTreeMap;
 
 use kedge_core::{
     crypto::{Signature, Statement},
     ids::{ClusterId, Hash},
-    trust::{AdminSet, RegistryRoot, TrustRoot},
-    view::View,
+    trust::{AdminSet, RegistryRoot, Succession, TrustRoot},
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,18 +24,19 @@ impl Statement for InOffice {
 }
 
 impl Receipts {
-    /// For the view's admins, unless they are the trust root's, whom no registry forgets.
-    pub(crate) fn of(view: &View, root: &RegistryRoot, cluster: &ClusterId) -> Self {
-        let last = view.policy.successions.last();
+    /// For the last of these. The trust root's admins need none, since no registry forgets them.
+    pub(crate) fn of(line: &[Succession], root: &RegistryRoot, cluster: &ClusterId) -> Self {
         let sign = |set| (set, root.signing_key().signature(cluster, &InOffice(set)));
-        Self(BTreeMap::from_iter(last.map(|it| sign(it.admins.hash()))))
+        Self(BTreeMap::from_iter(
+            line.last().map(|it| sign(it.admins.hash())),
+        ))
     }
 
     pub fn include(&mut self, other: &Self) {
         self.0.extend(other.0.clone());
     }
 
-    pub(crate) fn show(&self, admins: &AdminSet, trust: &TrustRoot) -> bool {
+    pub fn show(&self, admins: &AdminSet, trust: &TrustRoot) -> bool {
         let (set, cluster) = (admins.hash(), trust.cluster());
         (self.0.get(&set))
             .is_some_and(|it| it.verify(&trust.registry, &cluster, &InOffice(set)).is_ok())

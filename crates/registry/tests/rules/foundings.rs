@@ -500,20 +500,18 @@ fn an_heirs_revocation_outlasts_her_predecessors_recovery() {
     an_heir_revokes_during_a_cold_start(true);
 }
 
-/// She sends just what one does whose `admin set` was never carried out.
 #[test]
-#[should_panic(expected = "does not know the `admin set`")]
-fn known_issue_a_forgotten_admin_without_a_receipt_cannot_revoke() {
+fn a_forgotten_admin_revokes_although_she_has_run_no_command() {
     an_heir_revokes_during_a_cold_start(false);
 }
 
-fn an_heir_revokes_during_a_cold_start(has_receipt: bool) {
+fn an_heir_revokes_during_a_cold_start(has_run_a_command: bool) {
     let mut world = with_app(3);
     world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let (old, former) = (snapshot(&world), world.keys.admins.clone());
     replace_admins(&mut world);
-    if has_receipt {
+    if has_run_a_command {
         world.ask_status();
     }
     go_back(&mut world, &old, 0..0);

@@ -641,10 +641,8 @@ fn admins_whose_set_was_only_signed_get_no_audit_keys_during_a_recovery() {
     );
 }
 
-/// A true admin who has not used their profile since `admin set` has no receipt either.
 #[test]
-#[should_panic(expected = "one who never took office revokes")]
-fn known_issue_admins_whose_set_was_signed_can_revoke_during_a_recovery() {
+fn admins_whose_set_was_only_signed_revoke_nobody_during_a_recovery() {
     let mut world = World::serving(3);
     let heirs = vec![key("heir", 0), key("heir", 1)];
     let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
@@ -656,4 +654,29 @@ fn known_issue_admins_whose_set_was_signed_can_revoke_during_a_recovery() {
     world.submit(&world.keys.endorse(order), 5);
     let banned = &world.view().policy.banned_platforms;
     assert!(banned.is_empty(), "one who never took office revokes");
+}
+
+#[test]
+fn a_set_in_a_replicas_folder_counts_only_with_its_receipt() {
+    for is_carried_out in [false, true] {
+        let mut world = World::serving(3);
+        let (old, heirs) = (
+            crate::branches::snapshot(&world),
+            vec![key("heir", 0), key("heir", 1)],
+        );
+        let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
+        if is_carried_out {
+            world.must(Action::ReplaceAdmins(next.clone()));
+        }
+        world.remembered = (vec![next], std::mem::take(&mut world.receipts));
+        crate::branches::go_back(&mut world, &old, 0..3);
+        world.await_anchors(5000);
+        // Their own profiles know nothing of it.
+        world.keys.admins = heirs;
+        let trails = world.call(Call::Audit(Vec::new())).trails();
+        assert_eq!(trails.is_some(), is_carried_out);
+        world.ask_status();
+        let (set, trust) = (&world.remembered.0[0].admins, &world.keys.trust);
+        assert_eq!(world.receipts.show(set, trust), is_carried_out);
+    }
 }

@@ -102,7 +102,7 @@ impl Driver {
     ) -> anyhow::Error {
         let (mut timer, mut batch) = (Timer::new(), Vec::new());
         let (mut status_due, mut upkeep_due, mut noted) = (Duration::ZERO, Duration::ZERO, None);
-        let mut sleeps = Sleeps::new();
+        let (mut sleeps, mut noted_admins) = (Sleeps::new(), None);
         loop {
             if let Some(slept) = sleeps.take() {
                 self.registry.was_suspended(slept);
@@ -122,6 +122,10 @@ impl Driver {
             if let Some(view) = self.registry.committed_view()
                 && noted.replace(view.epoch) != Some(view.epoch)
             {
+                let admins = view.policy.admins.hash();
+                if noted_admins.replace(admins) != Some(admins) {
+                    memory.note_receipts(&self.registry.receipts());
+                }
                 memory.note(view);
                 vetting.note(&memory);
             }

@@ -8,7 +8,10 @@ use kedge_registry::admin::{
 };
 use rand::seq::IndexedRandom;
 
-use super::{office::TeamId, stage::Stage};
+use super::{
+    office::{Team, TeamId},
+    stage::Stage,
+};
 use crate::{
     oracle::require,
     violation::Checked,
@@ -126,7 +129,8 @@ impl Stage {
             let answer = self.call(team, slot, Call::Order(order.clone()))?;
             tracing::info!("the registry answers {answer:?}");
             match answer {
-                Some(Answer::Done { epoch }) => {
+                Some(Answer::Done { epoch, receipts }) => {
+                    self.office.teams[team].logbook.receipts.include(&receipts);
                     if let Action::Restore(Revocation::Node(node)) = order.statement.action {
                         self.world.forks().node_is_restored(node, epoch);
                     }
@@ -141,22 +145,16 @@ impl Stage {
                     {
                         return self.order(team, Action::RemoveWithLoss(nodes.clone()));
                     }
-                    // If the key nodes went back too, heirs look like admins who never took office.
-                    let key = self.office.teams[team].admins.keys[0].public();
-                    let is_in_doubt = |it: &Status| {
-                        it.recovery.is_some()
-                            || !it.objectors.is_empty()
-                            || it.view.branches.on_probation(it.stamp.stored).is_some()
-                    };
-                    let replica = self
-                        .world
-                        .replica_at(slot, 0)
-                        .and_then(|pid| self.world.processes[pid].registry());
-                    let stays_in_doubt =
-                        is_in_doubt(&status) && replica.is_some_and(|it| is_in_doubt(&it.status()));
-                    let is_forgotten = !stays_in_doubt
+                    // The command hands on no line without its receipt, but these heirs get theirs even if no answer came.
+                    let Team {
+                        admins, logbook, ..
+                    } = &self.office.teams[team];
+                    let has_receipt = (admins.successions.last()).is_some_and(|it| {
+                        logbook.receipts.show(&it.admins, &self.world.keys.trust)
+                    });
+                    let is_forgotten = !has_receipt
                         && why == NOT_IN_OFFICE
-                        && !status.view.policy.admins.keys.contains(&key);
+                        && !(status.view.policy.admins.keys).contains(&admins.keys[0].public());
                     require!(
                         P3Sealed,
                         is_forgotten || !(must_pass && self.must_obey(slot, team)),

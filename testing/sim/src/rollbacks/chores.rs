@@ -176,8 +176,11 @@ impl Stage {
         // They are in office, and hand over all that they have ordered.
         world.forks().forgive_trespasses(|it| *it == by);
         self.office.teams.push(Team::new(heirs));
-        self.hand_the_cluster_to(self.office.teams.len() - 1);
+        let heirs = self.office.teams.len() - 1;
+        self.hand_the_cluster_to(heirs);
         if self.order(team, Action::ReplaceAdmins(succession))? {
+            let receipts = self.office.teams[team].logbook.receipts.clone();
+            self.office.teams[heirs].logbook.receipts.include(&receipts);
             self.world.order_is_done(Effect::Admins(set), by);
             self.world.forks().count("admins replaced");
         }

@@ -38,7 +38,10 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     overlap::check_order(&status.view.policy, action).map_err(anyhow::Error::msg)?;
     let before = origin::foresee(&registry, &status, action)?;
     // Even an order that changes nothing waits here until what it asks for holds.
-    let epoch = registry.carry_out(order)?;
+    let (epoch, receipts) = registry.carry_out_with_receipts(order)?;
+    if receipts != admin::Receipts::default() {
+        operator.note(|it| it.receipts.include(&receipts))?;
+    }
     let once_saved = |report| await_saved(&registry, &status.view, report);
     let was_earlier = epoch < status.view.epoch && before.changes;
     if let Action::Rotate = action {

@@ -73,12 +73,12 @@ fn outcome_within(patience: Duration, answers: Vec<Answer>) -> Result<u64> {
         folder: PathBuf::new(),
     };
     let call = Call::Order(Box::new(Endorsed::unsigned(order, Vec::new())));
-    registry.pursue(None, call, patience)
+    Ok(registry.pursue(None, call, patience)?.0)
 }
 
 #[test]
 fn a_passing_refusal_of_an_order_that_was_sent_before_is_no_outcome() {
-    let (waits, done) = (Answer::Pending("it".into()), Answer::Done { epoch: 7 });
+    let (waits, done) = (Answer::Pending("it".into()), done_at(7));
     let [passing, lasting] = [FOR_NOW, "never"].map(|it| Answer::Refused(it.into()));
     assert!(outcome(vec![passing.clone(), done.clone()]).is_err());
     assert!(outcome(vec![waits.clone(), lasting, done.clone()]).is_err());
@@ -89,8 +89,13 @@ fn a_passing_refusal_of_an_order_that_was_sent_before_is_no_outcome() {
 fn a_recovery_that_is_about_to_go_on_gets_more_time() {
     let outcome = |obstacle: &str| {
         let mut answers = vec![Answer::Pending(obstacle.into()); 70];
-        answers.push(Answer::Done { epoch: 7 });
+        answers.push(done_at(7));
         outcome_within(60 * PAUSE, answers).ok()
     };
     assert_eq!([GOES_ON_SOON, "a node"].map(outcome), [Some(7), None]);
+}
+
+fn done_at(epoch: u64) -> Answer {
+    let receipts = Default::default();
+    Answer::Done { epoch, receipts }
 }

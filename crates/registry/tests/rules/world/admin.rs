@@ -74,7 +74,12 @@ impl World {
     pub fn submit(&mut self, order: &Endorsed<Order>, tries: u32) -> Answer {
         match self.call(Call::Order(Box::new(order.clone()))) {
             Answer::Pending(_) if tries > 1 => self.submit(order, tries - 1),
-            answer => answer,
+            answer => {
+                if let Answer::Done { receipts, .. } = &answer {
+                    self.receipts.include(receipts);
+                }
+                answer
+            }
         }
     }
 

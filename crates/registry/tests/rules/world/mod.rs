@@ -45,6 +45,11 @@ pub struct World {
     /// The replica that admins call, in place of the last one that runs.
     pub called: Option<usize>,
     pub receipts: kedge_registry::admin::Receipts,
+    /// The admins in each replica's folder.
+    pub remembered: (
+        Vec<kedge_core::trust::Succession>,
+        kedge_registry::admin::Receipts,
+    ),
     /// What a replica's folder remembers when it starts.
     pub genesis: Genesis,
     /// What anchors say.
@@ -140,6 +145,7 @@ impl World {
             replies: Vec::new(),
             called: None,
             receipts: Default::default(),
+            remembered: Default::default(),
             genesis: Genesis::Unknown,
             version: None,
             written: 0,
@@ -188,6 +194,10 @@ impl World {
         let mut registry = Registry::new(config, &self.replicas[slot].disk)
             .unwrap()
             .knowing(self.genesis);
+        if let (line @ [_, ..], receipts) = (&self.remembered.0[..], &self.remembered.1) {
+            let replicas = &keys.trust.replicas;
+            registry = registry.remembering((line, receipts), replicas, &Default::default());
+        }
         let [_, keeper_key] = enclave.keeper_keys();
         registry.open_deposits_with(keeper_key);
         for (other, process) in self.replicas.iter_mut().flat_map(|it| &mut it.process) {

@@ -1,0 +1,59 @@
+//! New admins on a registry that has gone back to before their `admin set`.
+
+use std::{fs, path::PathBuf};
+
+use crate::common::{
+    Cluster, Run, kedge,
+    snapshots::{copy, put_back, while_stopped},
+    wait_until,
+};
+
+/// The only admin hands over to a new key, whose profile is in her folder. A copy from before lies in `elsewhere`.
+fn handed_over() -> Cluster {
+    let mut cluster = Cluster::start();
+    while_stopped(&mut cluster, copy);
+    cluster.await_safe();
+    let out = next(&cluster);
+    let made = cluster.admin(&["admin", "new", "--json", "--out", out.to_str().unwrap()]);
+    let key = made.json()["key"].take();
+    fs::create_dir(cluster.path("elsewhere")).unwrap();
+    fs::copy(out, elsewhere(&cluster)).unwrap();
+    let set = cluster.admin(&["admin", "set", key.as_str().unwrap(), "--threshold", "1"]);
+    assert!(set.ok().contains("kedge admin list"));
+    cluster
+}
+
+fn next(cluster: &Cluster) -> PathBuf {
+    cluster.manifest.admin.with_file_name("next.toml")
+}
+
+fn elsewhere(cluster: &Cluster) -> PathBuf {
+    cluster.path("elsewhere/next.toml")
+}
+
+#[track_caller]
+fn revokes(cluster: &Cluster, profile: PathBuf, thief: &str) {
+    wait_until("service", || cluster.curl("demo", 0).get("x").status == 404);
+    let line = format!("app revoke demo --issued-elsewhere --instance {thief}");
+    kedge(profile).args(line.split(' ')).run().ok();
+}
+
+#[test]
+fn a_new_admin_who_has_run_no_command_revokes_after_a_rollback_of_every_server() {
+    let mut cluster = handed_over();
+    while_stopped(&mut cluster, put_back);
+    revokes(&cluster, next(&cluster), "first");
+    // That has put her line into the profile, which then needs no folder.
+    fs::copy(next(&cluster), elsewhere(&cluster)).unwrap();
+    revokes(&cluster, elsewhere(&cluster), "second");
+}
+
+#[test]
+fn a_new_admin_whose_profile_knows_nothing_revokes_if_the_replicas_folders_remember() {
+    let mut cluster = handed_over();
+    while_stopped(&mut cluster, |folder, old| {
+        put_back(&folder.join("data"), &old.join("data"));
+        (0..3).for_each(|slot| _ = fs::remove_file(folder.join(format!("reached-{slot}"))));
+    });
+    revokes(&cluster, elsewhere(&cluster), "thief");
+}
