@@ -38,4 +38,18 @@ A few signatures for each admission, one more admission for each node and cold s
 `a_restoration_does_not_count_after_a_later_revocation_or_other_admins` expected the old rule. Its views are true ones of a lost history, so it now expects the stop.
 
 ## What a second model found
-The argument about a former replica assumes a root that each replica holds whole. One replica could not forge a proof that most replicas of that time had signed, each with its own key. So it is a known issue, and no limit. That design is not built.
+The argument about a former replica assumes a root that each replica holds whole. One replica could not forge a proof that most replicas of that time had signed, each with its own key. So it is a known issue, and no limit.
+
+## Why a majority does not sign yet
+I worked that design through on paper, and did not build it. Each form that is small leaves true evidence unheard, which risks a lost write to spare one needless stop. Nobody else has checked this.
+
+| Obstacle | What it takes |
+|---|---|
+| A node that has lost its mark shows its view, which only the first root signs. `known_issue_a_former_replica_forges_a_view` stops the cluster with no proof at all | Each view, and so each epoch, needs the replicas' signatures too. Refusing views from format 7 on would silence that node |
+| The lost history may have replaced replicas, so its signers can be unknown to the registry that went back. After two replacements of three, no majority of the old ones signs | A chain of handovers in the proof, each signed by a majority of the replicas before. It grows without bound, and the mark has 4,096 bytes. The admins' certificates would not do: every former replica has one |
+| One replica admits a node. If the node collects the other signatures afterwards, its host can hold them back while it stores writes | The replicas must exchange signatures before any admits, and so wait for each other's platforms. Today a replica signs only with roots |
+| Those who replace all replicas, as in taking a cluster into custody, leave a majority of former ones | Nothing. For them it stays a limit |
+
+A cheaper rule fails as well: to take a proof only from a signer that still has its slot here. The replica that admitted a true witness may be the very one that this history has replaced.
+
+The form that I would try next has replicas sign each epoch's mark once, as they apply it, and pass the signatures along with their rounds. A view or a proof would then carry two of three. That settles the first and third rows. For the second, it could fall back on today's rule whenever the proof shows that a majority of the known replicas signed a replacement. That needs only the chain's first link, and no former replica can make it alone.

@@ -31,7 +31,7 @@ pub fn objection() -> ToRegistry {
     ToRegistry::Object(Mark::of_epoch(9, 0))
 }
 
-fn appeal(view: &SignedView) -> ToRegistry {
+pub fn appeal(view: &SignedView) -> ToRegistry {
     ToRegistry::Fenced(Box::new(Fenced::appeal(view.clone())))
 }
 

@@ -14,9 +14,10 @@ use kedge_testkit::keys::{RELEASE, key};
 use crate::{
     admin_log::replace_root,
     branches::{accept_loss, go_back, snapshot, write_up_to},
-    hearing::{is_heard, objection},
+    hearing::{appeal, is_heard, objection},
     orders::replace_admins,
     recovery::{await_done, disks, restart_from, stays_pending},
+    witnesses::forged_restoration,
     world::World,
 };
 
@@ -143,6 +144,34 @@ fn a_replaced_root_stops_the_cluster_only_for_a_start_in_its_time_and_only_once(
         let proof = forged_with_the_first_root(&world);
         assert!(!is_heard(&mut world, proof));
     }
+}
+
+/// Node 3 is revoked. Whoever had the first root at a cold start has left since, which made another.
+fn after_a_departure() -> World {
+    let mut world = World::serving(4);
+    world.must(Action::Revoke(its_platform(&world)));
+    write_up_to(&mut world, 10);
+    start_cold(&mut world);
+    replace_root(&mut world);
+    reboot_without_a_view(&mut world);
+    world
+}
+
+#[test]
+#[should_panic(expected = "a forgery stops the cluster")]
+fn known_issue_a_former_replica_forges_a_proof() {
+    let mut world = after_a_departure();
+    let proof = forged_with_the_first_root(&world);
+    assert!(!is_heard(&mut world, proof), "a forgery stops the cluster");
+}
+
+/// A node that has lost its mark shows its view instead, so no change to proofs alone would do.
+#[test]
+#[should_panic(expected = "a forgery stops the cluster")]
+fn known_issue_a_former_replica_forges_a_view() {
+    let mut world = after_a_departure();
+    let view = appeal(&forged_restoration(&world, 3));
+    assert!(!is_heard(&mut world, view), "a forgery stops the cluster");
 }
 
 #[test]
