@@ -744,6 +744,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [An emptied disk spoke for a process that had run on](bugs/an-emptied-disk-disproved-a-tail.md)
 - [A plain recovery preferred a partial copy of a tail to the whole original](bugs/a-recovery-prefers-a-partial-copy.md)
 - [`status` could advise moving the last disk away](bugs/status-advised-moving-the-last-disk.md)
+- [Three recoveries with poor advice](bugs/three-recoveries-with-poor-advice.md)
+- [A recovery adopted a lower minimum at once](bugs/a-recovery-adopted-a-lower-minimum.md)
 - [An import stopped a live key at a destroyed key's number](bugs/an-import-stopped-at-a-destroyed-number.md)
 - [A history that 0.5.0's command had imported was called a conflict](bugs/an-old-commands-import-was-a-conflict.md)
 - [An older version's undelete ended `DeleteSecret`, or brought it back](bugs/an-undelete-ended-or-revived-delete-secret.md)

@@ -42,7 +42,7 @@ The price: with most members dead, lowering the minimum no longer brings a clust
 **A third hole** showed in that review. The roll call did not count members that were being removed among the others. But `node remove --cancel`, or a leaver's next boot, makes them members again.
 With three of five cut off, one leaving and one not, those two could store a write, and the three would skip the roll. They count now.
 
-One case is left, by reading alone. A registry that went back can adopt a lower minimum in a plain recovery, and then has no former one to keep. The members that it heard must be cut off within that recovery, be removed, and meet a second rollback.
+A recovery was [a fourth](bugs/a-recovery-adopted-a-lower-minimum.md).
 
 ## The oracle
 `forks/guarantee.rs` is the sentence, clause by clause. The older checks stay beside it as further demands, such as that a node which joined later is heard. It is stricter than before in two ways:

@@ -17,6 +17,7 @@ use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
 use histories::{Choice, Histories, MAX_NAMED};
 use kedge_core::{
     branches::Mark,
+    format::Format,
     genesis::Genesis,
     ids::{Hash, IncarnationId, NodeId, Nonce},
     keying::Keying,
@@ -173,16 +174,17 @@ impl Inquiry {
 
 impl Review<'_> {
     fn next_step(&self) -> Result<Command, Wait> {
+        let choice = self.histories().choose()?;
         // † A plain recovery would keep another history, and the command would say that it is done.
         if let Some(node) = self.terms().and_then(|it| it.keep)
             && self.recovery.accept_loss
             && !self.inquiry.may_lose
+            && !self.histories().has_kept(node, choice.view)
         {
             self.accept_loss(format!(
                 "the order to keep node {node} has lapsed: wait for its replica"
             ))?;
         }
-        let choice = self.histories().choose()?;
         let (source, view) = (choice.seal, choice.view);
         self.require_one_secret(view)?;
         self.require_admins(&choice)?;
@@ -221,7 +223,9 @@ impl Review<'_> {
             (Arc::make_mut(&mut view.policy).generations.edit())
                 .branch(&mut self.chance("numbers"));
         }
+        let minimums = self.panel.views.iter().map(|it| it.view.policy.min_nodes);
         Ok(Adoption {
+            minimum: (minimums.max().filter(|_| view.format >= Format::V7)).unwrap_or(0),
             attempt: self.inquiry.attempt,
             source: source.clone(),
             predecessors: self.predecessors(&view, choice),

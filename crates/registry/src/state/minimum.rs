@@ -36,11 +36,11 @@ impl State {
         self.view.has_more_members_than(self.minimum())
     }
 
-    /// Just before the view gets this minimum.
-    pub(super) fn hold_minimum(&mut self, new: u16) {
+    /// For a next epoch that has the `new` one, while members may know only the `old`.
+    pub(super) fn hold_minimum(&mut self, old: u16, new: u16) {
         let is_due = self.view.format >= Format::V7 && self.view.secret.is_anchored();
         let former = FormerMinimum {
-            count: self.minimum(),
+            count: old.max(self.former_minimum.map_or(0, |it| it.count)),
             until_epoch: self.view.epoch + 1,
         };
         self.former_minimum = Some(former).filter(|it| is_due && new < it.count);

@@ -46,6 +46,9 @@ pub(crate) struct Adoption {
     /// Former admins whose revocations are repeated too.
     #[serde(with = "kedge_core::format::since_5")]
     pub predecessors: Vec<PublicKey>,
+    /// The highest minimum in the views that the nodes have shown.
+    #[serde(with = "kedge_core::format::since_7")]
+    pub minimum: u16,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -260,6 +263,8 @@ impl State {
             self.dropped.clear();
         }
         self.view = Arc::new(view);
+        // † Members may miss this view, as they missed the order that lowered its minimum.
+        self.hold_minimum(adoption.minimum, self.view.policy.min_nodes);
         // A process that a lost history replaced may be the one that runs.
         self.departed.clear();
         // As at the restoration itself, which knew another view.

@@ -179,3 +179,19 @@ fn an_order_to_keep_a_node_does_not_end_without_it_once_it_has_lapsed() {
     keep(&mut world, 2);
     assert_eq!(world.stamp().head, theirs.head());
 }
+
+/// Old disks can bring the order back long after its recovery has ended.
+#[test]
+fn a_lapsed_order_to_keep_a_node_ends_plainly_if_that_keeps_its_history_too() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (era, kept) = (world.view().era, world.nodes[2].id());
+    world.stop_nodes(0..3);
+    let order = world.recovery(|it| (it.accept_loss, it.keep) = (true, Some(kept)));
+    world.submit(&order, 3);
+    let same = disks(&world);
+    restart_from(&mut world, same);
+    (0..3).for_each(|it| drop(world.reboot(it)));
+    world.until(30_000, |it| it.view().era > era);
+    assert_eq!(world.view().founding(), 0);
+}

@@ -5,7 +5,7 @@ use kedge_registry::admin::{Action, Revocation};
 
 use crate::{
     dropping::{remove_as, scaled},
-    recovery::{disks, restart_from},
+    recovery::{await_done, disks, restart_from},
     world::World,
 };
 
@@ -104,4 +104,29 @@ fn a_member_that_is_being_removed_counts_among_those_that_could_have_gone_on() {
     restart_from(&mut world, same);
     world.run(5000);
     assert_eq!(world.ask_status().awaited().len(), 2);
+}
+
+/// Most members have not heard of it, and would skip the roll call if the replicas went back once more.
+#[test]
+fn a_lower_minimum_that_a_recovery_adopts_waits_for_a_block_too() {
+    for is_emptied in [false, true] {
+        let mut world = with_minimum(World::serving(5), 5);
+        world.script(0..5, |it| it.anchors = false);
+        world.run(500);
+        let old = disks(&world);
+        world.stop_nodes(1..5);
+        world.must(Action::SetMinNodes(1));
+        world.run(1000);
+        let emptied = vec![Vec::new(); old.len()];
+        restart_from(&mut world, if is_emptied { emptied } else { old });
+        let order = world.recovery(|it| it.accept_empty = is_emptied);
+        world.submit(&order, 3);
+        (1..5).for_each(|node| drop(world.reboot(node)));
+        await_done(&mut world, &order);
+        assert_eq!(world.view().policy.min_nodes, 1);
+        world.must_refuse(Action::Remove(ids(&world, 1..5)), "not yet");
+        world.script(0..5, |it| it.anchors = true);
+        world.await_anchors(10_000);
+        world.must(Action::Remove(ids(&world, 1..5)));
+    }
 }

@@ -303,9 +303,15 @@ fn of_lost_state(status: &Status, nodes: &[Node]) -> Option<Finding> {
 
 /// From the running nodes' refusals, each with whether it is a member. One that can't get the data may be starved
 /// or cut off, so it takes the word of all members. A joiner that has caught up has the data too.
-fn is_data_lost<'a>(nodes: impl Iterator<Item = (bool, Option<&'a Refusal>)> + Clone) -> bool {
-    let counted = nodes.filter(|&(is_member, it)| is_member || it == Some(&Refusal::NoMajority));
-    let mut refusals = counted.map(|(_, it)| it);
+fn is_data_lost<'a>(nodes: impl Iterator<Item = (bool, Option<&'a Refusal>)>) -> bool {
+    let (strangers, others): (Vec<_>, Vec<_>) =
+        nodes.partition(|it| it.1.is_some_and(Refusal::is_stranger));
+    // Strangers answer no peer, so a lone node beside them is never told that they lack it.
+    if !strangers.is_empty() && others == [(true, Some(&Refusal::CatchingUp))] {
+        return true;
+    }
+    let counts = |&(is_member, it): &_| is_member || it == Some(&Refusal::NoMajority);
+    let mut refusals = others.into_iter().filter(counts).map(|(_, it)| it);
     let lacks_it = |it| matches!(it, Some(&Refusal::DataMissing | &Refusal::Disk(_)));
     refusals.clone().all(lacks_it) && refusals.any(|it| it == Some(&Refusal::DataMissing))
 }
@@ -519,7 +525,7 @@ mod tests {
         };
         assert!(beside(false, Refusal::Copying) && !beside(false, Refusal::NoMajority));
         let is_lost = |other| beside(true, other);
-        assert!(is_lost(Refusal::DataMissing));
+        assert!(is_lost(Refusal::DataMissing) && is_lost(Refusal::Stranger));
         assert!(!is_lost(Refusal::NoMajority) && !is_lost(Refusal::Opening));
         assert!(!is_data_lost([].into_iter()));
     }

@@ -91,6 +91,12 @@ impl<'a> Histories<'a> {
         (fit.filter(|it| branch(it.1) == own)).max_by_key(|it| it.1.epoch)
     }
 
+    /// Whether the node is on the last branch of that view, and so is kept without being named.
+    pub fn has_kept(&self, node: NodeId, view: &View) -> bool {
+        let own = (self.panel.witnesses.get(&node)).and_then(|it| self.panel.view(&it.view?));
+        own.is_some_and(|it| it.branches == view.branches)
+    }
+
     /// The node's own view, and each that goes on from both that and its data. If it has lost its view, and no
     /// other has its data, any will do.
     fn with_state_of(&self, node: NodeId, all: &[Sealed<'a>]) -> Result<Vec<Sealed<'a>>, String> {

@@ -80,7 +80,7 @@ impl State {
             Step::GuardDisks => self.guard_disks(),
             Step::EvictRevoked => self.evict_revoked(),
             Step::SetMinimum(count) => {
-                self.hold_minimum(count);
+                self.hold_minimum(self.view.policy.min_nodes, count);
                 self.set(PolicyChange::MinNodes(count));
             }
             Step::RetireBanned => self.retire_banned(),

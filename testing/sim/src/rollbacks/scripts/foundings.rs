@@ -475,3 +475,43 @@ fn status_says_that_no_state_is_whole_once_the_nodes_have_failed_to_pool_theirs(
     }
     Ok(())
 }
+
+/// A known issue: see docs/known-issues.md. One node ran on, and has the founding's view in memory only.
+#[test]
+#[should_panic(expected = "a loss is asked for without need")]
+fn known_issue_an_accepted_loss_that_stored_nothing_is_asked_for_again() {
+    let play = || {
+        let mut stage = cluster(3, 0)?;
+        stage.strike_as(0, "eee .oo");
+        stage.office.incident.is_hasty = true;
+        stage.follow_status(PATIENCE)?;
+        assert!(stage.status(0)?.unwrap().view.founding() > 0);
+        stage.unharmed_since = Some(stage.world.forks().partings());
+        stage.strike_as(0, "eee .rr");
+        stage.demand_recovery()
+    };
+    play().unwrap();
+}
+
+/// The strangers are members again by then. One node is left beside them, or two.
+#[test]
+fn status_says_that_the_data_is_lost_although_members_are_back_as_strangers() -> Checked {
+    for (nodes, founding, strangers, others) in [
+        (3, "eee boo", "... obb", "... b.."),
+        (4, "eee bboo", "... oobb", "... bb.."),
+    ] {
+        let mut stage = cluster(nodes, 0)?;
+        stage.strike_as(0, &format!("rrr {}", "r".repeat(nodes)));
+        stage.goes_on()?;
+        let given_up = stage.mark();
+        stage.found_as(0, founding)?;
+        stage.demand_recovery()?;
+        stage.pass(5 * SECOND)?;
+        stage.strike_as(given_up, strangers);
+        stage.strike_as(0, others);
+        stage.pass(10 * SECOND)?;
+        assert_eq!(stage.refusal_of(2), Some(Refusal::Stranger));
+        stage.demand_recovery()?;
+    }
+    Ok(())
+}
