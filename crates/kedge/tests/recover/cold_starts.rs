@@ -208,17 +208,8 @@ mod in_a_mount_namespace {
         cluster.manifest.nodes.iter().map(port).collect()
     }
 
-    fn has_the_bulk(cluster: &Cluster, node: usize) -> bool {
-        let curl = cluster.curl("demo", node);
-        // A refusal says nothing of what is stored.
-        let read = |part| {
-            wait_for("a read", || {
-                let status = curl.get(&format!("bulk/{part}/0")).status;
-                eprintln!("part {part} of the bulk: {status}");
-                (!matches!(status, 503 | 504)).then_some(status)
-            })
-        };
-        (0..4).any(|part| read(part) == 200)
+    fn has_the_bulk(status_of: impl Fn(&str) -> u16) -> bool {
+        (0..4).any(|part| status_of(&format!("bulk/{part}/0")) == 200)
     }
 
     #[test]
@@ -240,7 +231,11 @@ mod in_a_mount_namespace {
             }
             servers(&cluster).iter().for_each(|it| cluster.restart(it));
             await_writes(&cluster, holder);
-            assert!(has_the_bulk(&cluster, holder));
+            let curl = cluster.curl("demo", holder);
+            // On these links service can lapse again. See docs/known-issues.md.
+            let answer =
+                |name: &str| Some(curl.get(name).status).filter(|it| !matches!(it, 503 | 504));
+            assert!(has_the_bulk(|name| wait_for("a read", || answer(name))));
         });
     }
 
@@ -270,7 +265,8 @@ mod in_a_mount_namespace {
             rules(&cluster, "del");
             let other = (holder + 1) % 3;
             await_writes(&cluster, other);
-            assert!(has_the_bulk(&cluster, other));
+            let curl = cluster.curl("demo", other);
+            assert!(has_the_bulk(|name| curl.get(name).status));
         });
     }
 }

@@ -100,7 +100,7 @@ impl Census {
             let is_moot = self.strangers.contains_key(&node) || state.has_passed_over(&node);
             // † However long it takes, and whether or not it still runs.
             let is_awaited = match state.view.policy.excuses_absent {
-                true => self.deserves_courtesy(&node, version, now),
+                true => self.deserves_courtesy(state, &node, version, now),
                 false => self.roll.has_answered(&node) || unheard.contains(&node),
             };
             is_awaited && !is_moot && !slot.accepts_loss
@@ -124,7 +124,7 @@ impl Census {
         Tails(self.roll.ended_at.map(|_| owed.collect()))
     }
 
-    fn deserves_courtesy(&self, node: &NodeId, version: u64, now: Duration) -> bool {
+    fn deserves_courtesy(&self, state: &State, node: &NodeId, version: u64, now: Duration) -> bool {
         let is_out = |it: &Refusal| {
             it.is_stranger()
                 || matches!(
@@ -135,7 +135,10 @@ impl Census {
         let is_early = (self.roll.opened_at).is_none_or(|at| now < at + COURTESY);
         let report = self.member(node).and_then(|it| it.live_report(now));
         report.is_some_and(|it| {
-            let has_told = version != ANY_VERSION && it.height.is_some();
+            // An earlier boot's word lets it not lead, so it must hold up nobody.
+            let has_told = version != ANY_VERSION
+                && it.height.is_some()
+                && !self.may_have_lost_its_tail(state, node);
             (is_early || has_told) && !it.refusal.as_ref().is_some_and(is_out)
         })
     }

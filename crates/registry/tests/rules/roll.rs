@@ -240,6 +240,25 @@ fn a_member_that_restarts_leads_only_by_what_it_tells_anew() {
 }
 
 #[test]
+fn a_holder_that_restarts_and_never_answers_again_is_named_and_can_be_excused() {
+    for is_removed in [false, true] {
+        let mut world = World::serving(3);
+        world.script([0], |it| it.opens = false);
+        world.script([2], |it| it.tail_version = Some(8));
+        power_cut(&mut world, 3);
+        world.script([2], |it| it.answers_roll_calls = false);
+        world.reboot(2);
+        world.script([0], |it| it.opens = true);
+        let node = waits_for(&mut world, 2);
+        match is_removed {
+            true => world.must(Action::RemoveWithLoss(vec![node])),
+            false => world.excuse_the_absent(),
+        }
+        world.await_anchors(15_000);
+    }
+}
+
+#[test]
 fn a_store_that_never_opens_holds_up_a_cold_start_until_it_is_excused() {
     let mut world = World::serving(3);
     world.script([2], |it| it.opens = false);

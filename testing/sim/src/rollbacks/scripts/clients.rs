@@ -52,11 +52,11 @@ fn the_library_goes_on(goes_on: bool, script: fn(&mut Stage) -> Checked) -> Chec
     Ok(())
 }
 
-/// The third node's chain leaves the client's branch too early, and leaps past its version. No view shows its orders.
+/// The third node's chain leaves the client's branch too early, and leaps past its version. No view shows its orders,
+/// so the recovery waits until that node has its own again.
 #[test]
 fn a_client_stays_out_although_no_view_is_left_of_the_cold_start_that_lost_its_write() -> Checked {
-    for seed in 0..3 {
-        let mut stage = with_the_library(seed)?;
+    the_library_goes_on(false, |stage| {
         let before = stage.show_the_library_a_write()?;
         stage.are_writing = false;
         stage.strike_as(before, "bbb bbb");
@@ -64,6 +64,7 @@ fn a_client_stays_out_although_no_view_is_left_of_the_cold_start_that_lost_its_w
         stage.write()?;
         stage.pass(SECOND / 2)?;
         stage.strike_as(0, "ooo ooo");
+        let with_its_view = stage.mark();
         stage.lose_view(2);
         stage.strike_as(before, "eee bbr");
         let deadline = stage.world.now + 60 * SECOND;
@@ -71,10 +72,10 @@ fn a_client_stays_out_although_no_view_is_left_of_the_cold_start_that_lost_its_w
             assert!(stage.world.now < deadline, "it has gone on");
             stage.follow_status(SECOND / 2)?;
         }
-        assert!(!stage.answers_the_library()?);
         assert_eq!(stage.count(ANY), 0);
-    }
-    Ok(())
+        stage.strike_as(with_its_view, "... ..b");
+        Ok(())
+    })
 }
 
 /// The recovery hears of the client's branch, but only from before its first block.
