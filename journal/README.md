@@ -742,6 +742,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A restarted member led by its last process's claim to a tail](bugs/a-restarted-member-led-by-its-old-claim.md)
 - [A member whose log could not be read was given up](bugs/an-unreadable-log-was-given-up.md)
 - [A holder that had restarted held up every term, even under the standing excuse](bugs/a-restarted-holder-held-up-the-excuse.md)
+- [A dropped write could outrank the first write of the next term](bugs/a-dropped-write-outranked-the-next-term.md)
 - [An emptied disk spoke for a process that had run on](bugs/an-emptied-disk-disproved-a-tail.md)
 - [A plain recovery preferred a partial copy of a tail to the whole original](bugs/a-recovery-prefers-a-partial-copy.md)
 - [`status` could advise moving the last disk away](bugs/status-advised-moving-the-last-disk.md)

@@ -20,27 +20,28 @@ Most needed more than a review. The restore's patch missed mappings, keepers and
 |---|---:|---:|---:|
 | Proofs, recoveries and clocks | 5 | At least 2 | 5 |
 | Reads, restores, the agent and leases | 4 | At least 2 | 4 |
-| Cold starts and migrations | 2 lost writes | 0 | 1 |
+| Cold starts and migrations | 2 lost writes | 0 | 2 |
 
 The last ran 246 cold starts under load, with about 87,000 acknowledged writes, and 25 migrations with kills, and saw nothing else wrong. It did not try full disks, slow syncs or the loss of unsynced writes. No tester has seen any of the mends.
 
 ## Take these first
-1. [A recovery prefers a partial copy](bugs/a-recovery-prefers-a-partial-copy.md). It loses a write on real processes, and has no test yet.
-2. A member whose log can't be read is given up after 5 s. Either wait for it, or put that exception into the guarantee.
-3. By reading: `Roll::record` keeps an earlier process's `unbroken` beside a later one's log. A member that ran on, answered, and came back emptied can then help `disproves` to void a real tail. Let it use only the unbroken process's own log.
-4. By reading: a holder that restarts, reports a height and never answers the roll call holds up every term, even under the standing excuse. Nobody has shown that this state can last.
+1. Mended: [a recovery preferred a partial copy](bugs/a-recovery-prefers-a-partial-copy.md). Its review found [one more loss](bugs/a-dropped-write-outranked-the-next-term.md).
+2. Mended: [a member whose log could not be read](bugs/an-unreadable-log-was-given-up.md).
+3. Mended: [an emptied disk spoke for a process that had run on](bugs/an-emptied-disk-disproved-a-tail.md).
+4. Mended: [a holder that had restarted held up every term](bugs/a-restarted-holder-held-up-the-excuse.md).
 5. A lower minimum that a plain recovery adopts: see [the guarantee](the-guarantee.md).
 6. Three [proofs of limits](bugs/three-limits-of-access.md) did not hold, and each has a design: heirs, the second restore, and [a former replica's proof](signed-evidence.md). So has [the forgotten root](bugs/a-forgotten-root-takes-audit-records.md).
 7. [The long runs](long-runs-before-0.7.0.md) fell short, and have none of the last changes to cold starts and recoveries. On a3a0cd35 they reached 4,000 disasters and 12,000 ordinary seeds. Seed 2112515 failed as 2101232 did. Both pass on 93fa545f, where they may have been dealt anew.
 
 ## Changed checks
-One model that wrote none of the changes read most of them, and another the last few. They found four that were weaker. The oracle's unseen drops and the migration's kills are restored. These are not, or were not read:
+One model that wrote none of the changes read most of them, and another the last few. They found four that were weaker. The oracle's unseen drops and the migration's kills are restored. These were not, or were not read:
 
 | Check | What changed |
 |---|---|
-| `a_client_stays_out_although_no_view_is_left…` | Its plain recovery now rightly waits, so its check of the client says nothing. A unit test has the rule, and catches its mutation. To restore it, return the view and let the recovery end |
+| `a_client_stays_out_although_no_view_is_left…` | Restored. Its plain recovery rightly waits, so the node gets its view back. The recovery then ends, and the assertions are those of 0.6.0. A unit test has the case in which no view returns |
 | Which disasters have the standing excuse | One in three, not two. That turned it round for every seed, where a third would have done |
-| `has_the_bulk` in `recover/cold_starts.rs` | It took a refusal for a lost write, and failed in 2 of 70 repeats. In the one log that was read, the tail had landed, and service then lapsed twice on the link of 1 Mbit/s. It now waits for a definite answer, and passed 60 of 60. The refusal itself was not seen. Nobody else has checked this |
+| `has_the_bulk` in `recover/cold_starts.rs` | It took a refusal for a lost write, and failed in 2 of 70 repeats. In the one log that was read, the tail had landed, and service then lapsed twice on the link of 1 Mbit/s. It now waits for a definite answer, and passed 60 of 60. The refusal itself was not seen. A second model found it as strict about the loss, since no tail applies after the first anchor. But it no longer demanded a read straight after the first write. The test without narrow links does again. The other still waits, since the lapse is a known issue |
+| `a_member_that_cannot_read_its_log_answers…` | It demanded reads beside an unreadable log, which was [the bug](bugs/an-unreadable-log-was-given-up.md). It now demands derives, and no reads. Nobody else has checked this |
 
 The 103 mutations that are new or changed were all caught. Seven had kept the mutated copy from compiling, which `run.py check` does not notice. Of the older ones, only a few small shares were run.
 

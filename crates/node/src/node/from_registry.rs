@@ -57,10 +57,15 @@ impl Node {
             guards: self.enrolment.guards().len(),
             log_end: self.disk.unconfirmed_log_end(),
             noted: self.knowledge.noted_log_end(),
-            store: self
-                .disk
-                .ledger()
-                .map(|it| least_stamp_after(it.store.applied())),
+            store: self.disk.ledger().map(|it| {
+                let least = least_stamp_after(it.store.applied());
+                // † Tails are ranked by version, which says nothing between two terms that began at one block.
+                let stored = (!self.disk.is_checked()).then(|| it.last_term_of_its_branch());
+                Stamp {
+                    term: stored.unwrap_or(least.term),
+                    ..least
+                }
+            }),
         }
     }
 

@@ -59,6 +59,8 @@ pub(super) struct Chains<'a> {
     pub members: Vec<Member<'a>>,
     /// From [`granted_terms`].
     pub granted: Vec<RangeInclusive<u64>>,
+    /// The registry saw all earlier terms end.
+    pub open_term: u64,
 }
 
 impl<'a> Chains<'a> {
@@ -75,12 +77,15 @@ impl<'a> Chains<'a> {
         let Some(stored) = stored else {
             return Some((latest, None));
         };
+        let doubt = self.doubt_term(stored.term);
+        // † Unless the others' disks went back. A branch's later term has all that its earlier ones anchored.
+        let stored = self.later_writes(stored).unwrap_or(stored);
         let (tip, fork) = if sure().any(|it| it.tip.term <= stored.term) {
             (stored, None)
         } else {
             self.settle_fork(stored, latest, applied)
         };
-        Some((tip, fork.or_else(|| self.doubt_term(stored.term))))
+        Some((tip, fork.or(doubt)))
     }
 
     /// Those that end in the term of `tip`, and so are one chain with it.
@@ -105,6 +110,14 @@ impl<'a> Chains<'a> {
         tips.into_iter()
             .map(|tip| self.longest_memory(tip))
             .collect()
+    }
+
+    /// The best tip with unapplied writes in a later term of that one's branch, which the registry has not seen end.
+    fn later_writes(&self, stored: &Header) -> Option<&'a Header> {
+        let has_writes = |it: &&Chain| Some(it.tip.version) > it.disk.applied_version;
+        let is_later = |it: &&Header| it.term > stored.term && are_near(it.term, stored.term);
+        let tips = self.shown.iter().filter(has_writes).map(|it| it.tip);
+        (tips.filter(is_later).filter(|it| it.term >= self.open_term)).max_by_key(|tip| rank(tip))
     }
 
     /// Only a minority has gone on to the term of `latest`, but they have applied the most.

@@ -27,7 +27,7 @@ impl Review<'_> {
         let is_whole = |it: &Chain| evidence.is_all_in(chains, *it, &[]);
         let is_tail = |it: &Chain| {
             // † No cold start takes up a term that the registry saw end. The copy may be of the next, which was anchored.
-            let was_cut_short = it.tip.term >= self.recovery.own_stamp.term;
+            let was_cut_short = it.tip.term >= chains.open_term;
             was_cut_short && !self.cx.state().has_voided(it.tip) && is_whole(it)
         };
         let shown = || chains.shown.iter().copied();

@@ -440,6 +440,7 @@ impl Review<'_> {
         Chains {
             shown,
             members: members.map(|slot| member(&slot.node)).collect(),
+            open_term: self.recovery.own_stamp.term,
             granted: granted_terms(
                 &self.recovery.own_view.branches,
                 self.recovery.own_stamp.term,

@@ -1,4 +1,4 @@
-//! A plain recovery interrupts a cold start that is copying an acknowledged write, which no disk knows to be anchored.
+//! An acknowledged write that no disk knows to be anchored meets copies of itself, or another term's writes.
 
 use kedge_registry::admin::Recover;
 
@@ -45,6 +45,22 @@ impl Stage {
         Ok(self.world.processes[self.world.sequencer().unwrap()].machine)
     }
 
+    /// Too large for the registry to carry.
+    fn begin_write_at(&mut self, machine: MachineId) -> usize {
+        let world = &mut self.world;
+        let put = Kind::Write(world.put(name_of(world.clients.operations.len()), LARGE));
+        world.begin(PROBE_CLIENT, put, Some(world.machines[machine].running[0]))
+    }
+
+    fn await_the_answer(&mut self, write: usize) -> Checked {
+        self.run_until("an answer", |it| {
+            matches!(
+                it.clients.operations[write].answer,
+                Some(Served::Written(_))
+            )
+        })
+    }
+
     /// All nodes store one write, and two of them a second, which is returned with the third node. It is acknowledged,
     /// and every disk goes back to just before either was anchored.
     pub(super) fn forget_an_anchor(&mut self) -> Checked<(usize, MachineId)> {
@@ -55,9 +71,7 @@ impl Stage {
         self.world.set_disk_delay(self.world.replicas(), SECOND);
         let mut write = 0;
         for copies in [3, 5] {
-            write = self.world.clients.operations.len();
-            let put = Kind::Write(self.world.put(name_of(write), LARGE));
-            (self.world).begin(PROBE_CLIENT, put, self.world.sequencer());
+            write = self.begin_write_at(leads);
             self.run_until("the write", |world| {
                 nodes
                     .clone()
@@ -74,9 +88,7 @@ impl Stage {
         }
         let unanchored = self.mark();
         self.world.set_disk_delay(self.world.replicas(), DISK_DELAY);
-        self.world.run_for(3 * SECOND)?;
-        let answer = &self.world.clients.operations[write].answer;
-        assert!(matches!(answer, Some(Served::Written(_))));
+        self.await_the_answer(write)?;
         for (_, disk) in &mut self.snapshots[unanchored].disks {
             *disk = disk.after_power_loss();
         }
@@ -90,7 +102,8 @@ impl Stage {
         self.world.network.narrows = None;
         let status = self.status(self.office.present)?.unwrap();
         self.recover(self.office.present, Recover::default(), &status);
-        self.pass(5 * SECOND)?;
+        self.follow_status(2 * SECOND)?;
+        assert!(self.office.incident.last_status.contains("under way"));
         self.demand_recovery()?;
         assert_eq!((self.count(PLAIN), self.count(ANY)), (1, 1));
         self.reads_back(write)
@@ -132,6 +145,51 @@ fn a_sequencers_own_copy_does_not_hide_the_original() -> Checked {
         stage.stop(behind);
         stage.run_until("the copies", |it| stored_writes(it, leads) == 4)?;
         stage.keeps_in_a_plain_recovery(write)?;
+    }
+    Ok(())
+}
+
+/// Two terms begin at one block, so chance decides which has the higher versions. Only one node remembers the second.
+#[test]
+fn a_dropped_write_does_not_outrank_the_first_of_the_next_term() -> Checked {
+    for seed in 0..6 {
+        let mut stage = cluster(3, seed)?;
+        stage.are_writing = false;
+        stage.strike_as(0, "... rrr");
+        stage.goes_on()?;
+        let (first, nodes) = (stage.await_sequencer()?, stage.world.nodes());
+        let rest = Vec::from_iter(nodes.clone().filter(|it| *it != first));
+        for (from, to) in [(vec![first], rest.clone()), (rest.clone(), vec![first])] {
+            let (until, holds) = (stage.world.now + 3 * SECOND, false);
+            stage.world.network.cuts.push(Cut {
+                from,
+                to,
+                until,
+                holds,
+            });
+        }
+        stage.world.run_for(SECOND / 20)?;
+        stage.begin_write_at(first);
+        stage.run_until("a dropped write", |it| stored_writes(it, first) == 1)?;
+        let (old, write) = (stage.mark(), stage.begin_write_at(rest[0]));
+        stage.stop(first);
+        stage
+            .world
+            .set_disk_delay(stage.world.replicas(), SECOND / 5);
+        stage.run_until("the next term", |it| stored_writes(it, rest[1]) == 1)?;
+        let stored = stage.mark();
+        stage
+            .world
+            .set_disk_delay(stage.world.replicas(), DISK_DELAY);
+        stage.await_the_answer(write)?;
+        let lot = |machine| Lot {
+            back_to: Some(if machine == rest[1] { stored } else { old }),
+            ..Lot::default()
+        };
+        stage.strike(&Vec::from_iter((0..nodes.end).map(lot)));
+        stage.demand_recovery()?;
+        assert_eq!(stage.count(PLAIN), stage.count(ANY));
+        stage.reads_back(write)?;
     }
     Ok(())
 }

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Longer than a node ever tries before it goes on without what it can't read.
-const LONG: Duration = Duration::from_secs(130);
+const LONG: Duration = Duration::from_secs(200);
 
 impl Stage {
     /// Of a node that is off. Returns its disk as it was.
