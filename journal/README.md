@@ -100,6 +100,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Sounding the network](sounding-the-network.md)
 - [The servers' links come first](the-servers-links-come-first.md)
 - [How clients come in](how-clients-come-in.md)
+- [Opening a session in datagrams](opening-in-datagrams.md)
 
 ## A request's cost
 - [The client port's threads, rounds and overload](the-client-port.md)

@@ -10,6 +10,7 @@ pub mod early;
 pub mod foundings;
 pub mod genesis;
 pub mod membership;
+pub mod opening;
 pub mod registry;
 pub mod roll;
 pub mod rotation;
@@ -33,6 +34,7 @@ pub fn cases() -> Vec<Case> {
         rotation::cases,
         foundings::cases,
         roll::cases,
+        opening::cases,
     ];
     models.into_iter().flat_map(|cases| cases()).collect()
 }

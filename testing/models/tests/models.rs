@@ -1,7 +1,8 @@
 //! Every model is safe with all its rules on, and has a counterexample with any one of them off.
 
 use kedge_models::{
-    Case, anchor, dropping, early, foundings, genesis, membership, registry, roll, rotation,
+    Case, anchor, dropping, early, foundings, genesis, membership, opening, registry, roll,
+    rotation,
 };
 
 #[test]
@@ -53,6 +54,11 @@ fn foundings_are_safe_and_need_each_rule() {
 #[test]
 fn the_roll_call_keeps_the_guarantee_and_needs_each_rule() {
     check(roll::cases());
+}
+
+#[test]
+fn opening_in_datagrams_is_safe_and_needs_each_rule() {
+    check(opening::cases());
 }
 
 fn check(cases: Vec<Case>) {
