@@ -9,8 +9,16 @@ from conftest import KEDGE
 
 from testing.rights_lives.draw import draw
 from testing.rights_lives.life import live
-from testing.rights_lives.orders import AddCa, App, Ca, Clients, PolicyFile, Renewals
-from testing.rights_lives.steps import Propose, Publish, Renew, Sign
+from testing.rights_lives.orders import (
+    AddCa,
+    App,
+    Ca,
+    Clients,
+    PolicyFile,
+    Renewals,
+    VaultPort,
+)
+from testing.rights_lives.steps import LogOut, Propose, Publish, Renew, Sign
 
 KEEPER = "kedge://demo/keeper/read"
 READERS, WRITERS = "spiffe://x/*/web,app=demo", "spiffe://x/{app}/*,write"
@@ -78,3 +86,19 @@ def test_a_plan_names_what_another_cas_mapping_takes():
     ]
     counts = counts_of([steps])
     assert counts["rights lost by a plan"]
+
+
+def test_vaults_tokens_have_their_clients_rights_until_they_end():
+    steps = [
+        issuer("ci", "key1"),
+        LogOut(0),
+        AddCa("ci", ("key1",), ("oidc://ci/*,app=other",), KEEPER),
+        VaultPort("close"),
+        Propose("left", VaultPort("open")),
+        VaultPort("open"),
+        VaultPort("close"),
+        Sign("left"),
+    ]
+    counts = counts_of([steps])
+    assert counts["tokens that revoked themselves"] == 1
+    assert counts["tokens for Vault's port"] == 7

@@ -157,10 +157,18 @@ def take_transits(made: Made, answer: Any) -> None:
 
 
 def by_transit(world: World, made: Made, name: str) -> Verdict:
+    return check_transits(world.transit, made, name)
+
+
+def by_vaults_port(world: World, made: Made, name: str) -> Verdict:
+    return check_transits(world.transit_at_a_node, made, name)
+
+
+def check_transits(
+    transit: Callable[[str, object], Answer], made: Made, name: str
+) -> Verdict:
     if made.use == "encrypt":
-        answer = world.transit(
-            f"decrypt/{name}", made.options | {"ciphertext": made.text}
-        )
+        answer = transit(f"decrypt/{name}", made.options | {"ciphertext": made.text})
         return (
             bool(answer.json["data"]["plaintext"] == b64(made.message))
             if answer.json
@@ -168,7 +176,7 @@ def by_transit(world: World, made: Made, name: str) -> Verdict:
         )
     field = "hmac" if made.use == "hmac" else "signature"
     proof = {"input": b64(made.message), field: made.text}
-    answer = world.transit(f"verify/{name}", made.options | proof)
+    answer = transit(f"verify/{name}", made.options | proof)
     return bool(answer.json["data"]["valid"]) if answer.json else answer.text
 
 
@@ -245,7 +253,9 @@ Check = Callable[[World, Made, str], Verdict]
 
 def checks_of(made: Made) -> dict[Check, int]:
     """With how often to choose each. Those that start a process are rare."""
-    if made.family != "native":
-        return {by_transit if made.family == "transit" else by_kms: 1}
+    if made.family == "transit":
+        return {by_transit: 1, by_vaults_port: 1}
+    if made.family == "kms":
+        return {by_kms: 1}
     is_a_data_key = made.options == KUBERNETES and made.kind == "aes256"
     return {by_agent: 8, by_node: 8, by_command: 1, by_kubernetes: 3 * is_a_data_key}

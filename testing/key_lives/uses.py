@@ -35,7 +35,8 @@ def make(life: Life, name: str) -> None:
         interfaces.make_native(life.world, rng, made)
     elif made.family == "transit":
         made.options = interfaces.transit_options(rng, key, made)
-        interfaces.make_transit(life.world.transit, made)
+        ways = [life.world.transit, life.world.transit_at_a_node]
+        interfaces.make_transit(ways[made.message[0] % 2], made)
     else:
         made.options, made.number = of_kms or {}, max(key.versions)
         interfaces.make_kms(life.world, made)

@@ -45,6 +45,7 @@ class World:
             kedge.Client.direct(urls, ca=manifest["ca"], cert=pem, timeout=PATIENCE)
         )
         self.direct.put("serves", "")
+        self.ports = self.cluster.vault_ports("demo")
 
     def start_cold(self) -> None:
         self.start(self.cluster.folder)
@@ -80,6 +81,12 @@ class World:
 
     def transit(self, path: str, body: object = None) -> Answer:
         return self.ask("GET" if body is None else "POST", f"/v1/transit/{path}", body)
+
+    def transit_at_a_node(self, path: str, body: object = None) -> Answer:
+        if not self.ports:
+            return self.transit(path, body)
+        port = self.ports[next(self.cluster.serials) % len(self.ports)]
+        return port.ask("GET" if body is None else "POST", f"/v1/transit/{path}", body)
 
     def vault(self, path: str, body: object = None) -> Answer:
         method = "GET" if body is None else "POST"

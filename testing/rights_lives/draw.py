@@ -23,6 +23,7 @@ from .orders import Order
 from .rights import client_of, is_let_in
 from .steps import (
     Issue,
+    LogOut,
     Propose,
     Publish,
     Renew,
@@ -386,4 +387,10 @@ def draw(seed: int) -> list[Step]:
             elif step.fits(it.model):
                 for way in it.ways_to_give(step):
                     it.add(way)
+    for _ in range(2):
+        it.steps.insert(it.rng.randrange(STEPS), LogOut(it.rng.randrange(STEPS)))
+    if it.chance(0.3):
+        closed, opened = sorted(it.rng.sample(range(STEPS), 2))
+        it.steps.insert(opened, orders.VaultPort("open"))
+        it.steps.insert(closed, orders.VaultPort("close"))
     return it.steps

@@ -56,6 +56,27 @@ class Judge:
                     self.model.credentials[f"{name}-{made.root}"] = made
                     self.world.keep(made, self.world.copy.read_text())
                     self.seen[made] = self.settled(made)
+            if isinstance(who, Token) and who.root is None:
+                self.try_vaults_login(name, who, now)
+
+    def try_vaults_login(self, name: str, who: Token, now: Verdict) -> None:
+        """It must pass just when Kedge's own does. Its token becomes a credential too."""
+        model = self.model
+        if not (self.world.vault_url and model.is_port_open):
+            return
+        token = self.trier.vaults_token(who)
+        if bool(token) != (LOG_IN in now.rights):
+            raise Differs("login", f"{who} gets {token!r}, in spite of {now}")
+        logouts = sum(
+            it.uri == who.uri and it.key == who.key for it in model.logged_out
+        )
+        ends = model.closings, logouts
+        made = replace(who, root=model.newest_root, app=now.app, ends=ends)
+        if token and made not in self.world.files:
+            model.credentials[f"{name}-{made.root}-{made.app}-{ends}"] = made
+            self.world.keep(made, token)
+            self.seen[made] = self.settled(made)
+            self.counts["tokens for Vault's port"] += 1
 
     def settled(self, who: Credential) -> Verdict:
         allowed = verdicts(self.model, who)
@@ -68,7 +89,9 @@ class Judge:
                     for right in rights
                 }
                 listings = frozenset().union(*(it.listings for it in allowed))
-                return Verdict(grounds, bars_of_any(fitting), listings=listings)
+                return Verdict(
+                    grounds, bars_of_any(fitting), listings=listings, app=fitting[0].app
+                )
             time.sleep(GRACE / LEAST_TRIES)
         rights, where = (kept, "an open") if fitting else (rights, "a new")
         if all(it.bars for it in allowed):

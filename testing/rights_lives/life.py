@@ -18,6 +18,7 @@ from .orders import (
     Clients,
     Order,
     PolicyFile,
+    VaultPort,
     give_keys,
     revives,
     topics_of_listing,
@@ -25,6 +26,7 @@ from .orders import (
 from .rights import is_let_in, segments
 from .steps import (
     Issue,
+    LogOut,
     Propose,
     Publish,
     Renew,
@@ -78,6 +80,10 @@ class Life:
         self.outcome.story.append(repr(step))
         self.plans = []
         match step:
+            case VaultPort() | LogOut() if not self.world.vault_url:
+                pass
+            case LogOut(choice):
+                self.log_out(choice)
             case Order():
                 if proposal := self.propose(step, self.admin()):
                     self.sign(proposal)
@@ -248,6 +254,16 @@ class Life:
         new = model.renew(step.credential, step.name)
         self.world.keep(new, self.world.copy.read_text())
         self.outcome.counts["renewals"] += 1
+
+    def log_out(self, choice: int) -> None:
+        seen = self.judge.seen.items()
+        held = [
+            who for who, it in seen if isinstance(who, Token) and who.app and it.rights
+        ]
+        if held:
+            self.trier.log_out(who := held[choice % len(held)])
+            self.model.logged_out.add(who)
+            self.outcome.counts["tokens that revoked themselves"] += 1
 
     def is_published(self, who: Credential, step: Publish) -> bool:
         world = self.world

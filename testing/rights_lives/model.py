@@ -56,12 +56,15 @@ class Foreign:
 
 @dataclass(frozen=True)
 class Token:
-    """Shown to one name of its issuer. With a root, it is the certificate that this login gave."""
+    """Shown to one name of its issuer. With a root, it is the certificate that this login gave, or with an app too, its token for Vault's port."""
 
     issuer: str
     key: str
     sub: str
     root: int | None = None
+    app: str | None = None
+    # How often that port had been closed, and how often this client had logged out.
+    ends: tuple[int, int] = (0, 0)
 
     @property
     def claims(self) -> dict[str, str]:
@@ -136,6 +139,9 @@ class Model:
     oldest_root: int = 0
     # The apps whose first generation of keys is retired.
     retired: set[str] = field(default_factory=set)
+    is_port_open: bool = True
+    closings: int = 0
+    logged_out: set[Token] = field(default_factory=set)
 
     def holders(self, key: str, *, revoked: bool) -> list[str]:
         return [

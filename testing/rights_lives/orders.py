@@ -481,6 +481,24 @@ class Renewals(Order):
 
 
 @dataclass
+class VaultPort(Order):
+    verb: str
+
+    def words(self, model: Model, world: World) -> Words:
+        return ["vault", self.verb]
+
+    def needs_one_admin(self) -> bool:
+        return self.verb == "close"
+
+    def apply(self, model: Model) -> None:
+        model.is_port_open = self.verb == "open"
+        model.closings += self.verb == "close"
+
+    def topics(self, model: Model) -> Topics:
+        return ["vault port"]
+
+
+@dataclass
 class AddCertifier(Order):
     key: str
     app: str

@@ -40,6 +40,7 @@ class Verdict:
     is_let_in: bool = False
     # The CAs whose mappings may have decided.
     listings: frozenset[str] = frozenset()
+    app: str | None = None
 
 
 def verdicts(model: Model, who: Credential) -> list[Verdict]:
@@ -49,6 +50,8 @@ def verdicts(model: Model, who: Credential) -> list[Verdict]:
             return [*of_issued(model, who)]
         case Foreign():
             return [*of_foreign(model, who)]
+        case Token(app=str()):
+            return [at_the_port(model, who, it) for it in of_token(model, who)]
         case Token():
             return [*of_token(model, who)]
 
@@ -139,6 +142,18 @@ def of_token(model: Model, who: Token) -> Iterator[Verdict]:
     yield verdict if verdict and who.key in own.keys else Verdict(bars=bars)
 
 
+def at_the_port(model: Model, who: Token, certificates: Verdict) -> Verdict:
+    """It has the rights of its login's certificate that Vault's port serves, while its app is the same."""
+    if who.ends[0] < model.closings or who in model.logged_out:
+        return Verdict(bars=["its end"])
+    rights = {
+        right: grounds
+        for right, grounds in certificates.rights.items()
+        if certificates.app == who.app and right.startswith(("read", "list"))
+    }
+    return replace(certificates, rights=rights)
+
+
 def segments(pattern: str, uri: str) -> dict[str, str] | None:
     """Those of the URI by those of the pattern, if it matches."""
     wanted, given = pattern.split("/"), uri.split("/")
@@ -161,7 +176,7 @@ def by_mapping(
             access = LOG_IN if logs_in else terms[0] if terms else "read"
             grounds = [mapping, f"<key {key}>", f"restore client CA <{listing}>"]
             verdict = within(model, app, access, grounds, bars)
-            return replace(verdict, listings=frozenset([listing]))
+            return replace(verdict, listings=frozenset([listing]), app=app)
     return None
 
 

@@ -58,6 +58,13 @@ class Publish:
 
 
 @dataclass
+class LogOut:
+    """One of the tokens that Vault's port takes revokes itself."""
+
+    choice: int
+
+
+@dataclass
 class Restart:
     pass
 
@@ -68,5 +75,15 @@ class Wait:
 
 
 Step = (
-    Order | Propose | Sign | Withdraw | Usurp | Issue | Renew | Publish | Restart | Wait
+    Order
+    | Propose
+    | Sign
+    | Withdraw
+    | Usurp
+    | Issue
+    | Renew
+    | Publish
+    | LogOut
+    | Restart
+    | Wait
 )

@@ -1,5 +1,6 @@
 """Finds what a credential can do, by plain HTTP or by logging in."""
 
+import json
 import re
 import socket
 import ssl
@@ -9,6 +10,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from testing.secret_lives.vault_port import VaultPort, any_certificate
 from testing.secret_lives.wire import PATIENCE, InDoubt
 
 from .model import APPS, SECRETS, Credential, Token
@@ -82,6 +84,30 @@ class Connection:
         self.socket.close()
 
 
+class VaultConnection(Connection):
+    def __init__(self, url: str, token: str) -> None:
+        super().__init__(url, any_certificate())
+        self.token = token
+
+    def rights(self) -> set[str]:
+        paths = {"read": "data/{}", "list": "metadata/{}?list=true"}
+        asked = [it for it in REQUESTS if it[0] in paths]
+        head = f"HTTP/1.1\r\nHost: kedge\r\nX-Vault-Token: {self.token}\r\n\r\n"
+        answers = self.ask(
+            [
+                f"GET /v1/secret/{paths[verb].format(name)} {head}"
+                for verb, name in asked
+            ]
+        )
+        found = set()
+        for (verb, name), (status, text) in zip(asked, answers):
+            if status == 200 and verb == "read":
+                found.add(right(verb, name, json.loads(text)["data"]["data"]["value"]))
+            elif status == 200 or (status == 404 and not name.startswith("@")):
+                found.add(right(verb, name, APPS[-1]))
+        return found
+
+
 class Trier:
     def __init__(self, world: World) -> None:
         self.world = world
@@ -91,9 +117,7 @@ class Trier:
 
     def connect(self, pem: Path) -> Connection:
         if pem not in self.contexts:
-            # The node's certificate changes with the roots, and is not what is tested.
-            context = self.contexts[pem] = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-            context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+            context = self.contexts[pem] = any_certificate()
             context.load_cert_chain(pem)
         return Connection(self.world.manifest["nodes"][0]["url"], self.contexts[pem])
 
@@ -110,11 +134,28 @@ class Trier:
         if isinstance(who, Token) and who.root is None:
             said = self.world.run_as(who, "login", "--out", self.world.copy)
             return set() if said.code else {LOG_IN}
-        connection = self.connect(self.world.file(who))
+        file = self.world.file(who)
+        is_vaults = isinstance(who, Token) and who.app
+        connection = (
+            VaultConnection(self.world.vault_url, file.read_text())
+            if is_vaults
+            else self.connect(file)
+        )
         rights = connection.rights()
         if not rights or self.open.setdefault(who, connection) is not connection:
             connection.close()
         return rights
+
+    def vaults_token(self, who: Token) -> str:
+        """Empty if the login is refused."""
+        port = VaultPort(self.world.vault_url)
+        port.log_in(who.issuer, self.world.file(who).read_text())
+        return port.token
+
+    def log_out(self, who: Token) -> None:
+        port = VaultPort(self.world.vault_url, self.world.file(who).read_text())
+        answer = port.ask("POST", "/v1/auth/token/revoke-self")
+        assert answer.status == 204, answer
 
     def on_open_connection(self, who: Credential) -> set[str]:
         if not (connection := self.open.get(who)):

@@ -16,6 +16,7 @@ from typing import Any
 from cryptography import x509
 
 from testing.secret_lives.cluster import Word, running, wait_until
+from testing.secret_lives.vault_port import dev_options
 from testing.secret_lives.wire import PATIENCE, InDoubt
 
 from .model import (
@@ -71,7 +72,12 @@ class World:
     def start(self) -> None:
         self.processes.close()
         (manifest := self.folder / "cluster.json").unlink(missing_ok=True)
-        options = "--nodes=1", "--registries=1", f"--dir={self.folder}"
+        options = (
+            "--nodes=1",
+            "--registries=1",
+            f"--dir={self.folder}",
+            *dev_options(self.kedge),
+        )
         with (log := self.folder / "dev.log").open("w") as file:
             command = running(self.kedge, "dev", *options, stdout=file, stderr=file)
             process = self.processes.enter_context(command)
@@ -80,9 +86,12 @@ class World:
             # Another process may have taken one of its ports during a restart.
             raise InDoubt(log.read_text())
         self.manifest = json.loads(manifest.read_text())
+        self.vault_url = self.manifest["nodes"][0].get("vault_url")
 
     def set_up(self) -> None:
         """Leaves three admins with a threshold of two. Only the profile `admin` signs with `client-ca.key`."""
+        if self.vault_url:
+            self.must("admin", "vault", "open", "--lifetime=1h")
         first = self.profile("admin").read_text()
         self.save(re.sub("client_ca = .*", "", first), self.profile(ADMINS[0]))
         self.ids[ADMINS[0]] = self.must("admin", "admin", "list").json["you"]

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from .model import Settings
+from .vault_port import ISSUER, VaultPort, dev_options, proof_for, trusting_words
 from .wire import PATIENCE, Answer, Caller, InDoubt, UnixConnection, Watch
 
 Word = str | Path
@@ -44,7 +45,11 @@ def wait_until(holds: Callable[[], object]) -> None:
 class Cluster:
     def __init__(self, kedge: Word, folder: Path, vault_port: int) -> None:
         self.kedge, self.folder, self.vault_port = kedge, folder, vault_port
-        self.admin = json.loads((folder / "cluster.json").read_text())["admin"]
+        manifest = json.loads((folder / "cluster.json").read_text())
+        self.admin = manifest["admin"]
+        self.vault_urls = [
+            it["vault_url"] for it in manifest["nodes"] if "vault_url" in it
+        ]
         self.serials = itertools.count()
         self.ordering = threading.Lock()
 
@@ -72,6 +77,19 @@ class Cluster:
         with self.ordering:
             code, said = self.run(self.admin, *words)
         assert code == 0, said
+
+    def open_vault_port(self) -> None:
+        if self.vault_urls:
+            self.order(*trusting_words(self.folder))
+            self.order("vault", "open", "--lifetime=1h")
+
+    def vault_ports(self, app: str) -> list[VaultPort]:
+        """Each node's, with a token from the first."""
+        ports = [VaultPort(it) for it in self.vault_urls]
+        assert not ports or ports[0].log_in(ISSUER, proof_for(app))
+        for port in ports:
+            port.token = ports[0].token
+        return ports
 
     def vault(self, method: str, path: str, body: object = None) -> Answer:
         to = http.client.HTTPConnection("127.0.0.1", self.vault_port, timeout=PATIENCE)
@@ -104,10 +122,15 @@ def vault_running() -> Iterator[int]:
 @contextmanager
 def cluster_in(folder: Path, kedge: Word, vault_port: int) -> Iterator[Cluster]:
     (manifest := folder / "cluster.json").unlink(missing_ok=True)
-    with running(kedge, "dev", "--nodes=3", "--dir", folder, **QUIET):
+    # A restored cluster has its ports already.
+    is_new = not (folder / "dev.toml").exists()
+    options = ["--nodes=3", *(dev_options(kedge) if is_new else [])]
+    with running(kedge, "dev", *options, "--dir", folder, **QUIET):
         wait_until(manifest.exists)
         cluster = Cluster(os.path.abspath(kedge), folder, vault_port)
         wait_until(cluster.vault_serves)
+        if is_new:
+            cluster.open_vault_port()
         yield cluster
 
 
@@ -140,6 +163,7 @@ class App:
     plain: Caller
     caching: Caller
     watch: Watch
+    ports: list[VaultPort]
 
     @property
     def profile(self) -> Path:
@@ -164,4 +188,5 @@ def new_app(cluster: Cluster, settings: Settings) -> Iterator[App]:
             for it in ("plain", "caching", "plain")
         )
         watch = Watch(watching, Caller(plain))
-        yield App(cluster, name, folder, Caller(plain), Caller(caching), watch)
+        ports = cluster.vault_ports(name)
+        yield App(cluster, name, folder, Caller(plain), Caller(caching), watch, ports)

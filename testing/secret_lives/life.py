@@ -16,7 +16,7 @@ from .compare import Trail, against_model
 from .model import Result, Secret, Settings, branches
 from .perform import Tools, request
 from .steps import NAMES, REQUESTS, RIVALS, SETTINGS, Step, parse
-from .view import look, read_values
+from .view import at_a_node, look, read_values
 from .wire import FOLDER, InDoubt
 
 RULES = request_rules.RULES | tool_rules.RULES
@@ -137,6 +137,9 @@ class Life:
             mine = [it for it in events if it["name"] == FOLDER + name]
             erases = any(step.op in ERASERS for step, _ in done)
             insist(list(trail.add(view, mine, erases)))
+            if ports := self.app.ports:
+                port = ports[len(trail.cacheable) % len(ports)]
+                insist(list(at_a_node(port, self.app.plain, name, view)))
 
     def successors(self, name: str, done: list[Done]) -> tuple[list[Secret], list[str]]:
         """The states after the steps in any order, and why other branches ended."""

@@ -2,10 +2,12 @@
 
 import base64
 import json
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
 from .steps import STAGES
+from .vault_port import VaultPort
 from .wire import FOLDER, Answer, Caller
 
 
@@ -114,3 +116,16 @@ def look(caller: Caller, name: str, tokens: set[str]) -> View:
     return View(
         reads, facts, versions, int(etag) if etag else None, history.get("expires"), ids
     )
+
+
+def at_a_node(port: VaultPort, caller: Caller, name: str, view: View) -> Iterator[str]:
+    """Where a key node's answers to Vault's reads are not the agent's."""
+    path = FOLDER + name
+    for asked in [
+        *(f"data/{path}?version={it}" for it in [0, *view.versions][-3:]),
+        *(f"{it}/{path}" for it in ("data", "metadata", "subkeys")),
+        f"metadata/{FOLDER}?list=true",
+    ]:
+        own, agents = (it.ask("GET", f"/v1/secret/{asked}") for it in (port, caller))
+        if (own.status, own.text) != (agents.status, agents.text):
+            yield f"a node's {asked}: {own}, not {agents}"

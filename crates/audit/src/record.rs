@@ -97,6 +97,13 @@ pub enum Event<'a> {
     },
     /// From format 5, a chain's first record: the end of the node's previous chain, as the registry knew it.
     Follows(AuditHead),
+    /// From format 7: the instance has ended a token of its own.
+    LoggedOut,
+    /// From format 7: on Vault's port, a token that stands for no client.
+    TokenRefused {
+        from: IpAddr,
+        why: &'a str,
+    },
 }
 
 /// Whose room a record takes. An app's reads and refusals never displace its own writes.

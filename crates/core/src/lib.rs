@@ -9,12 +9,13 @@
 //! | Who may take part | [`trust`], [`attest`], [`custody`], [`policy`], [`view`], [`seats`], [`dropping`] |
 //! | The data | [`write`](mod@write), [`revise`], [`stages`], [`query`], [`log`], [`carry`] |
 //! | A node and the registry | [`session`], [`proof`], [`status`], [`audit`] |
-//! | A client and a node | [`frames`], [`lease`], [`beacon`], [`limits`], [`error`] |
+//! | A client and a node | [`frames`], [`lease`], [`beacon`], [`bearer`], [`limits`], [`error`] |
 //! | Names, time and encoding | [`ids`], [`clock`], [`timing`], [`wire`], [`format`](mod@format), [`frozen`] |
 
 pub mod attest;
 pub mod audit;
 pub mod beacon;
+pub mod bearer;
 pub mod branches;
 pub mod carry;
 pub mod clock;
@@ -23,6 +24,7 @@ pub mod custody;
 pub mod deposit;
 pub mod derive;
 pub mod dropping;
+pub mod ended;
 pub mod error;
 pub mod format;
 pub mod foundings;

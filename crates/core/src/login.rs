@@ -1,7 +1,7 @@
 //! How a client gets a certificate from the registry: for a token, or for the one that it has.
 //!
 //! A key node only carries a *petition* and its *ruling*. Both are sealed between the client and the
-//! registry, so no node sees a token, and none can issue anything.
+//! registry, so no node sees a token, and none can issue anything. Only Vault's clients can't seal theirs.
 //!
 //! A client that is about to use its certificate can keep the connection, which saves it a handshake. It sends a [`Stay`]
 //! with its plea, gets a [`WELCOME`] with the ruling, and goes on in [frames](crate::frames) after a [`Proof`].
@@ -15,6 +15,7 @@ use zeroize::Zeroizing;
 
 pub use crate::custody::RENEWABLE;
 use crate::{
+    bearer::TokenText,
     crypto::{BadSeal, Cipher, Sealed, SecretKey, Signed, Statement, UnsealKey},
     error::Error,
     ids::{AppName, Hash, Nonce, SealKey},
@@ -62,6 +63,15 @@ pub enum Petition {
     },
     /// As `Key`, for the key of the [later root](crate::roots::signer_uri) with this signer.
     KeyOf(crate::ids::PublicKey),
+    /// A node's own, for a caller on Vault's port. It asks for a [token](crate::bearer).
+    LogIn {
+        issuer: CaName,
+        token: TokenText,
+        /// The one that the caller means, if it says.
+        app: Option<AppName>,
+    },
+    /// Likewise. The node repeats it until the view shows that this token has ended.
+    LogOut(TokenText),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -75,6 +85,9 @@ pub enum Ruling {
     },
     /// Anyone's word, so the client tries another node.
     Unheard(Error),
+    LoggedIn(Result<TokenText, Error>, Option<Minute>),
+    /// The token is on its way to the leader.
+    LoggingOut,
 }
 
 /// The protocols of the [hello](crate::hello) that a handshake with the new certificate would have had.

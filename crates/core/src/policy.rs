@@ -87,6 +87,18 @@ pub struct Policy {
     /// The admins have given up, ahead of time, whatever only the members that are off at a restart have.
     #[serde(with = "since_6")]
     pub excuses_absent: bool,
+    /// What the admins last opened Vault's port with. They may have [closed it](crate::view::View::vault_terms) since.
+    #[serde(with = "crate::format::since_7")]
+    pub vault: Option<VaultTerms>,
+}
+
+/// How key nodes serve Vault's protocol. They don't at first, since a node then sees its callers' tokens, which no
+/// node otherwise does. Open the port for tools that can't run an agent. See journal/one-address-for-vaults-clients.md.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VaultTerms {
+    /// Of a token, unless its issuer's lifetime is shorter.
+    pub lifetime_s: u32,
+    pub mounts: crate::mounts::Mounts,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -322,6 +334,7 @@ pub enum PolicyChange {
     LeasedDecrypts(AppName, BTreeSet<String>),
     ExcuseAbsent(bool),
     ConfirmDerives(AppName, bool),
+    Vault(VaultTerms),
 }
 
 impl Policy {
@@ -345,6 +358,7 @@ impl Policy {
             corrected_at_height: 0,
             drop_silent_above: None,
             excuses_absent: false,
+            vault: None,
         };
         let ca = ClientCa::new(root.client_ca.clone(), UriScheme::Native);
         policy.apply(PolicyChange::AddClientCa(ca));
@@ -456,6 +470,7 @@ impl Policy {
             PolicyChange::MinNodes(count) => self.min_nodes = count,
             PolicyChange::DropSilentAbove(floor) => self.drop_silent_above = floor,
             PolicyChange::ExcuseAbsent(stands) => self.excuses_absent = stands,
+            PolicyChange::Vault(terms) => self.vault = Some(terms),
             PolicyChange::Release(measurement, state) => {
                 self.releases.insert(measurement, state);
             }

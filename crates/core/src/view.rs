@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     branches::{BranchId, Branches, Mark, are_near},
     crypto::{Signed, Statement},
+    ended::{EndedTokens, Endings},
     format::{Format, since_2, since_4, since_5},
     guard::Guard,
     ids::{Hash, IncarnationId, NodeId, PublicKey, SealKey},
@@ -47,6 +48,9 @@ pub struct View {
     /// The last few nodes to lose their slots, each with the epoch in which it last did.
     #[serde(with = "crate::format::since_6")]
     pub vacated: Vec<(NodeId, u64)>,
+    /// Clients change it, so it is no part of the admins' policy.
+    #[serde(with = "crate::format::since_7")]
+    pub ended_tokens: EndedTokens,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +123,7 @@ pub enum Change {
     Secret(SecretState),
     RotateKeys,
     Format(Format),
+    EndTokens(Endings),
 }
 
 /// The registry's word that a view was its own. Nodes keep it, so that `recover` can trust them.
@@ -178,6 +183,7 @@ impl View {
             branches: Branches::default(),
             policy_epoch: 0,
             vacated: Vec::new(),
+            ended_tokens: EndedTokens::default(),
         }
     }
 
@@ -261,6 +267,7 @@ impl View {
             Change::Secret(secret) => self.secret = secret,
             Change::RotateKeys => self.key_generation += 1,
             Change::Format(format) => self.raise(format),
+            Change::EndTokens(endings) => self.ended_tokens.apply(&endings),
         }
     }
 

@@ -47,7 +47,7 @@ pub struct Exchange<'a> {
 }
 
 /// The part of an answer that a request of its kind always gets.
-macro_rules! expect {
+macro_rules! part_of {
     ($answer:expr, $kind:pat => $part:expr) => {
         match $answer {
             $kind => $part,
@@ -55,6 +55,7 @@ macro_rules! expect {
         }
     };
 }
+pub(crate) use part_of;
 
 impl<'a> Exchange<'a> {
     /// It keeps nothing of a derive's head, which frees the buffer that it was read into.
@@ -134,7 +135,7 @@ impl<'a> Exchange<'a> {
     }
 
     async fn keys(&self, asked: &[DeriveRequest<'_>]) -> Result<Vec<u8>, Error> {
-        Ok(expect!(self.ask(Request::Derive(asked)).await?, Answer::Keys(keys) => keys))
+        Ok(part_of!(self.ask(Request::Derive(asked)).await?, Answer::Keys(keys) => keys))
     }
 
     async fn ask(&self, request: Request<'_>) -> Result<Answer, Error> {
@@ -142,7 +143,7 @@ impl<'a> Exchange<'a> {
     }
 
     async fn find(&self, request: Request<'_>) -> Result<(Found, Held), Error> {
-        Ok(expect!(self.ask(request).await?, Answer::Found(found) => *found))
+        Ok(part_of!(self.ask(request).await?, Answer::Found(found) => *found))
     }
 
     async fn write(
@@ -157,7 +158,7 @@ impl<'a> Exchange<'a> {
             id: None,
             held,
         });
-        Ok(expect!(self.ask(request).await?, Answer::Written(outcome) => outcome))
+        Ok(part_of!(self.ask(request).await?, Answer::Written(outcome) => outcome))
     }
 
     /// Parses or renders so many bytes: on another thread, if that would keep this one from other apps for too long.
@@ -230,7 +231,7 @@ impl<'a> Exchange<'a> {
             } => {
                 let answer = self.ask(Request::Get { name: &name, which }).await?;
                 let (version, value) =
-                    expect!(answer, Answer::Secret { version, value } => (version, value));
+                    part_of!(answer, Answer::Secret { version, value } => (version, value));
                 render::secret(version, value, &preconditions)
             }
             Route::List {
@@ -246,7 +247,7 @@ impl<'a> Exchange<'a> {
                         limit,
                     })
                     .await?;
-                Ok(expect!(answer, Answer::Page(page) => render::json(&page.0)))
+                Ok(part_of!(answer, Answer::Page(page) => render::json(&page.0)))
             }
             Route::Keys(route) => {
                 let body = limit.map(|_| Box::pin(body.finish(call.deadline())) as Unread<_>);
@@ -295,14 +296,14 @@ impl<'a> Exchange<'a> {
             }
             Route::Watch { ref prefix, after } => {
                 let answer = self.ask(Request::Watch { prefix, after }).await?;
-                let watch = expect!(answer, Answer::Watching(watch) => watch);
+                let watch = part_of!(answer, Answer::Watching(watch) => watch);
                 let (chunks, stream) = mpsc::channel(1);
                 let events = send_events(client.clone(), watch, call, chunks);
                 client.spawn(events).detach();
                 Ok(render::event_stream(stream))
             }
             Route::Status => {
-                let status = expect!(self.ask(Request::Status).await?, Answer::Status(it) => it);
+                let status = part_of!(self.ask(Request::Status).await?, Answer::Status(it) => it);
                 Ok(render::linked(render::json(&status), &client.refuges()))
             }
         }
@@ -312,7 +313,7 @@ impl<'a> Exchange<'a> {
         let query = (self.convert(body.len(), move || kedge_api::parse_read(&body))).await?;
         let (found, _held) = self.find(Request::Query(&query)).await?;
         let bytes = found.weight();
-        let page = expect!(found, Found::Secrets(page) => page);
+        let page = part_of!(found, Found::Secrets(page) => page);
         self.convert(bytes, move || Ok(kedge_api::render_read(&page)))
             .await
     }
@@ -336,7 +337,7 @@ impl<'a> Exchange<'a> {
             KeyRoute::Use | KeyRoute::UseBatch => Request::UnreadUses {
                 is_held_back: self.is_held_back,
                 query: Box::pin(async move {
-                    Ok(&*place.insert(expect!(parsed.await?, KeyCall::Query(query) => query)))
+                    Ok(&*place.insert(part_of!(parsed.await?, KeyCall::Query(query) => query)))
                 }),
             },
             _ => match parsed.await? {
@@ -362,7 +363,7 @@ impl<'a> Exchange<'a> {
             values: Values::Writers,
         };
         let (found, _held) = self.find(Request::Query(&query)).await?;
-        let history = expect!(found, Found::History(history) => history);
+        let history = part_of!(found, Found::History(history) => history);
         let described = kedge_api::describe_history(&name, history.as_ref())?;
         Ok(render::json(&described))
     }
@@ -400,7 +401,7 @@ async fn send_events(
         };
         let chunk = next.and_then(|answer| {
             let (changes, through) =
-                expect!(answer, Answer::Changes { changes, through } => (changes, through));
+                part_of!(answer, Answer::Changes { changes, through } => (changes, through));
             until_sent(&client, render::events(&changes, through))
         });
         match chunk {
@@ -426,15 +427,20 @@ impl Waiting<'_> {
 }
 
 pub fn failure(client: &Client, op: Op, error: &Error) -> Response {
-    let mut response = render::error(error);
-    if error.code == Code::Overloaded && error.reason.is_none() {
-        let wait_s = client.retry_after(op).as_secs();
-        response.headers_mut().insert(RETRY_AFTER, wait_s.into());
-    }
+    let response = with_advice(render::error(error), client, op, error);
     match error.code {
         Code::Unavailable => render::linked(response, &client.refuges()),
         _ => response,
     }
+}
+
+/// Tells a client that is one too many how long to wait.
+pub fn with_advice(mut response: Response, client: &Client, op: Op, error: &Error) -> Response {
+    if error.code == Code::Overloaded && error.reason.is_none() {
+        let wait_s = client.retry_after(op).as_secs();
+        response.headers_mut().insert(RETRY_AFTER, wait_s.into());
+    }
+    response
 }
 
 impl Drop for Waiting<'_> {
@@ -445,7 +451,7 @@ impl Drop for Waiting<'_> {
     }
 }
 
-fn until_sent(client: &Client, bytes: Bytes) -> Result<Bytes, Error> {
+pub fn until_sent(client: &Client, bytes: Bytes) -> Result<Bytes, Error> {
     if bytes.len() <= SMALL_ANSWER_BYTES {
         return Ok(bytes);
     }

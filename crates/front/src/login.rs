@@ -29,6 +29,9 @@ pub async fn serve(
 ) -> io::Result<Option<Staying>> {
     for _ in 0..2 {
         let petition: Petition = wire::decode(&read(stream).await?).map_err(io::Error::other)?;
+        if matches!(petition, Petition::LogIn { .. } | Petition::LogOut(_)) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
         let is_last = matches!(petition, Petition::Sealed { .. });
         let has_more = is_last && matches!(stream.fill_buf().now_or_never(), Some(Ok([_, ..])));
         if is_last {

@@ -3,6 +3,7 @@
 use std::{io, num::NonZeroUsize, sync::Arc, thread, time::Duration};
 
 use kedge_core::{
+    bearer::Signers,
     limits::DEADLINE,
     log::{Block, Header},
     status::Refusal,
@@ -26,6 +27,7 @@ use crate::{
     listener::Listener,
     newcomers::Newcomers,
     tls::Tls,
+    vault::VaultPort,
 };
 
 /// Files left for the store and the links to peers.
@@ -40,6 +42,8 @@ pub struct Setup {
     pub gate: Arc<Gate>,
     pub root: TrustRoot,
     pub listener: std::net::TcpListener,
+    /// For Vault's clients.
+    pub vault: Option<std::net::TcpListener>,
     /// This boot's key, which the registry certifies.
     pub tls_key: Arc<dyn SigningKey>,
     pub threads: NonZeroUsize,
@@ -56,6 +60,7 @@ pub struct Front {
     tls: Arc<Tls>,
     threads: Arc<[Arc<Connections>]>,
     datagrams: Arc<[Arc<Datagrams>]>,
+    vault: Arc<[Arc<VaultPort>]>,
     stop_accepting: Arc<Notify>,
 }
 
@@ -70,10 +75,11 @@ impl Front {
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let files = Self::clients_files(files as usize);
         let handshakes = files / 8;
+        let strangers = setup.vault.as_ref().map_or(0, |_| files / 16);
         let service = kedge_service::Setup {
             gate: setup.gate,
             lanes,
-            connections: files - handshakes,
+            connections: files - handshakes - strangers,
             audit: Some(setup.audit),
             host: Arc::new(ThisMachine),
             to_node: setup.to_node,
@@ -89,7 +95,7 @@ impl Front {
         let tls = Arc::new(Tls::new(setup.tls_key, &setup.root, Newcomers::start()?));
 
         let udp = datagrams::Port::bind(setup.listener.local_addr()?)?;
-        let (mut threads, mut datagrams) = (Vec::new(), Vec::new());
+        let (mut threads, mut datagrams, mut vault) = (Vec::new(), Vec::new(), Vec::new());
         for (index, runtime) in runtimes.into_iter().enumerate() {
             let _entered = runtime.enter();
             let (lane, handshakes) = (
@@ -97,6 +103,15 @@ impl Front {
                 handshakes.div_ceil(lanes),
             );
             datagrams.push(Datagrams::start(lane.clone(), (index, lanes), udp.clone())?);
+            if let Some(listener) = &setup.vault {
+                let trust = (tls.clone(), Signers::of(&setup.root));
+                vault.push(VaultPort::start(
+                    lane.clone(),
+                    listener,
+                    trust,
+                    strangers.div_ceil(lanes),
+                )?);
+            }
             threads.push(Connections::start(
                 lane,
                 tls.clone(),
@@ -111,6 +126,7 @@ impl Front {
             tls,
             threads: threads.into(),
             datagrams: datagrams.into(),
+            vault: vault.into(),
             stop_accepting: Arc::default(),
         };
         let runtime = new_runtime(lanes)?;
@@ -197,8 +213,12 @@ impl Front {
     async fn until_all_have_gone(&self, order: Order, patience: Duration) {
         let deadline = Instant::now() + patience;
         self.datagrams.iter().for_each(|it| it.order_all(order));
-        let has_clients =
-            || self.service.sessions() > 0 || self.threads.iter().any(|it| it.load() > 0);
+        self.vault.iter().for_each(|it| it.order_all(order));
+        let has_clients = || {
+            self.service.sessions() > 0
+                || self.threads.iter().any(|it| it.load() > 0)
+                || self.vault.iter().any(|it| it.has_callers())
+        };
         while has_clients() && Instant::now() < deadline {
             self.threads.iter().for_each(|it| it.order_all(order));
             sleep(DRAIN_POLL).await;

@@ -22,13 +22,16 @@ use rustls::{
     },
     pki_types::{CertificateDer, UnixTime},
     server::{
-        Acceptor, ClientHello, NoServerSessionStorage,
+        Acceptor, ClientHello, NoClientAuth, NoServerSessionStorage,
         danger::{ClientCertVerified, ClientCertVerifier},
     },
     sign::SigningKey,
 };
-use tokio::net::TcpStream;
-use tokio_rustls::LazyConfigAcceptor;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake, server::TlsStream};
 
 use crate::{
     certificates::Certificates,
@@ -84,10 +87,7 @@ impl Tls {
         lane: &Lane,
     ) -> io::Result<Option<Accepted>> {
         let from = stream.peer_addr()?.ip().to_canonical();
-        if self.certificates.is_empty() {
-            return Err(io::ErrorKind::NotConnected.into());
-        }
-        let mut start = LazyConfigAcceptor::new(Acceptor::default(), Socket::new(stream)).await?;
+        let mut start = self.read_hello(Socket::new(stream)).await?;
         let mut hello = start.client_hello().alpn().and_then(Hello::read);
         let pinned = start.client_hello().alpn().and_then(pin_among);
         start.io.awaits_turn = true;
@@ -120,13 +120,6 @@ impl Tls {
             .view
             .as_ref()
             .map(|view| view.policy.clone());
-        let retired_below = policy
-            .as_ref()
-            .map_or(0, |it| it.custody.roots.retired_below);
-        let certificate = self
-            .certificates
-            .choose(&start.client_hello(), retired_below);
-        let certificate = certificate.ok_or(io::ErrorKind::NotConnected)?;
         let verifier = Arc::new(Verifier {
             policy: policy.unwrap_or_else(|| self.first_policy.clone()),
             registry_ca: self.registry_ca.clone(),
@@ -135,24 +128,13 @@ impl Tls {
             algorithms: provider.signature_verification_algorithms,
             caller: OnceLock::new(),
         });
-        // A configuration for each connection, since that is how a verifier can say whom it saw.
-        let config = ServerConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .map_err(io::Error::other)?;
         let is_login = (start.client_hello().alpn()).is_some_and(|it| it.eq([LOGIN_ALPN]));
-        let (config, protocols) = match is_login {
-            true => (config.with_no_client_auth(), &[LOGIN_ALPN][..]),
-            false => (
-                config.with_client_cert_verifier(verifier.clone()),
-                &[frames::ALPN, http2::ALPN, http1::ALPN][..],
-            ),
+        // A configuration for each connection, since that is how a verifier can say whom it saw.
+        let (judge, protocols): (Arc<dyn ClientCertVerifier>, &[_]) = match is_login {
+            true => (Arc::new(NoClientAuth), &[LOGIN_ALPN]),
+            false => (verifier.clone(), &[frames::ALPN, http2::ALPN, http1::ALPN]),
         };
-        let mut config = config.with_cert_resolver(certificate);
-        config.alpn_protocols = protocols.iter().map(|it| it.to_vec()).collect();
-        // A resumed session would skip the verifier.
-        config.session_storage = Arc::new(NoServerSessionStorage {});
-        config.send_tls13_tickets = 0;
-        let mut stream = Box::new(start.into_stream(Arc::new(config)).await?);
+        let mut stream = Box::new(self.shake_hands(start, judge, protocols, lane).await?);
         if is_login {
             match Box::pin(login::serve(&mut stream, from, lane, &self.newcomers)).await? {
                 Some(staying) if Box::pin(verifier.knows_holder(&mut stream)).await => {
@@ -172,6 +154,48 @@ impl Tls {
             hello,
             leasing,
         }))
+    }
+
+    pub async fn read_hello<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+    ) -> io::Result<StartHandshake<S>> {
+        if self.certificates.is_empty() {
+            return Err(io::ErrorKind::NotConnected.into());
+        }
+        LazyConfigAcceptor::new(Acceptor::default(), socket).await
+    }
+
+    /// For Vault's port.
+    pub async fn accept_anyone<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        start: StartHandshake<S>,
+        lane: &Lane,
+    ) -> io::Result<TlsStream<S>> {
+        (self.shake_hands(start, Arc::new(NoClientAuth), &[http1::ALPN], lane)).await
+    }
+
+    async fn shake_hands<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        start: StartHandshake<S>,
+        verifier: Arc<dyn ClientCertVerifier>,
+        protocols: &[&[u8]],
+        lane: &Lane,
+    ) -> io::Result<TlsStream<S>> {
+        let view = lane.service.gate.standing().view.clone();
+        let retired_below = view.map_or(0, |it| it.policy.custody.roots.retired_below);
+        let certificate = (self.certificates).choose(&start.client_hello(), retired_below);
+        let provider = self.provider_for(&start.client_hello()).clone();
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .map_err(io::Error::other)?
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(certificate.ok_or(io::ErrorKind::NotConnected)?);
+        config.alpn_protocols = protocols.iter().map(|it| it.to_vec()).collect();
+        // A resumed session would skip the verifier.
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        start.into_stream(Arc::new(config)).await
     }
 
     /// rustls takes the strongest group that both have. Given P-384, it would send most clients back

@@ -35,6 +35,8 @@ const LONG_PAUSE: Duration = Duration::from_millis(500);
 const CHEAP_VIEW_BYTES: usize = 256 << 10;
 /// With a million revoked clients, once in 4 s.
 const WHOLE_VIEW_BYTES_A_MS: u64 = 4000;
+/// For a view that only ends tokens. A recovery ends them all, so it needs none of those.
+const ENDED_TOKENS_PAUSE: Duration = Duration::from_secs(10);
 /// A replica remembers it for as long as their link lasts.
 const SHOW_SLOT_EVERY: Duration = Duration::from_secs(2);
 
@@ -652,9 +654,18 @@ impl Knowledge {
                         || pause_after(new) >= LONG_PAUSE)
             })
         };
-        if let Some(signed) =
-            (self.unkept).take_if(|new| may_keep && (!may_wait(&new.view) || cx.due(self.keep_at)))
-        {
+        let only_ends_tokens = |new: &View| {
+            self.file.get().is_some_and(|SignedView { view, .. }| {
+                (view.era, view.policy_epoch, &view.slots, &view.branches)
+                    == (new.era, new.policy_epoch, &new.slots, &new.branches)
+                    && view.ended_tokens != new.ended_tokens
+            })
+        };
+        let mut is_due = |new: &View| match only_ends_tokens(new) {
+            true => cx.due(self.keep_at + ENDED_TOKENS_PAUSE),
+            false => !may_wait(new) || cx.due(self.keep_at),
+        };
+        if let Some(signed) = (self.unkept).take_if(|new| may_keep && is_due(&new.view)) {
             self.keep_at = cx.now + pause_after(&signed.view);
             self.file.set(Some(signed));
         }

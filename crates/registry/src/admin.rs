@@ -323,6 +323,10 @@ pub enum Action {
     ExcuseAbsent(bool),
     /// Whether nodes give the app's keys under a lease, or only after a confirm.
     LeaseDerives(AppName, bool),
+    /// Or changes its terms.
+    OpenVaultPort(kedge_core::policy::VaultTerms),
+    /// It ends every token.
+    CloseVaultPort,
 }
 
 impl Action {
@@ -334,7 +338,7 @@ impl Action {
             Self::DropSilentAbove(_) | Self::RemoveAsIssuer(..) => Format::V5,
             Self::LeaseDecrypts(..) | Self::ApplyPolicy(_) => Format::V5,
             Self::ExcuseAbsent(_) => Format::V6,
-            Self::LeaseDerives(..) => Format::V7,
+            Self::LeaseDerives(..) | Self::OpenVaultPort(_) | Self::CloseVaultPort => Format::V7,
             Self::Custody(
                 CustodyChange::Disown(_)
                 | CustodyChange::MarkRenewals(..)
@@ -542,6 +546,15 @@ impl fmt::Display for Action {
                 f,
                 "turn leases off for app {app}, so that each of its keys waits for the registry"
             ),
+            Self::OpenVaultPort(terms) => write!(
+                f,
+                "let key nodes serve Vault's protocol at {}, with tokens of {}. Nodes then see their callers' tokens, so one \
+                 that is broken into can replay them, also once it is revoked: Vault's until they end, and an issuer's until \
+                 it expires, to log in with all of its client's rights",
+                terms.mounts,
+                kedge_core::clock::spell_seconds(terms.lifetime_s)
+            ),
+            Self::CloseVaultPort => f.write_str("close Vault's port, and end all of its tokens"),
             Self::Withdraw(order) => write!(f, "withdraw the proposal {order}"),
             Self::Prune { clock_ms } => write!(
                 f,

@@ -106,4 +106,5 @@ pub(crate) enum Errand {
     Shelved(u8, Hash),
     Publish(Box<kedge_core::login::Publication>),
     Object(NodeId, kedge_core::branches::Mark),
+    EndToken(kedge_core::ended::Ending),
 }

@@ -2,6 +2,7 @@
 
 use kedge_core::{
     clock::Span,
+    ended::Ending,
     ids::IncarnationId,
     login::{Petition, Publication},
 };
@@ -18,11 +19,13 @@ impl Registry {
         match *petition {
             Petition::Key | Petition::KeyOf(_) => self.hold_hearing(from, id, *petition, 0, None),
             // Without a round, a replica that is behind would let a revoked client log in.
-            Petition::Sealed { .. } => self.rounds.push(Question {
-                from,
-                is_stranger: false,
-                ask: Ask::Petition(id, petition),
-            }),
+            Petition::Sealed { .. } | Petition::LogIn { .. } | Petition::LogOut(_) => {
+                self.rounds.push(Question {
+                    from,
+                    is_stranger: false,
+                    ask: Ask::Petition(id, petition),
+                })
+            }
         }
     }
 
@@ -49,5 +52,10 @@ impl Registry {
     /// Its keeper repeats it until it shows in the view.
     pub fn publish(&mut self, publication: Box<Publication>) {
         self.tell_leader(Errand::Publish(publication));
+    }
+
+    /// Its node repeats it until it shows in the view.
+    pub fn end_token(&mut self, token: Ending) {
+        self.tell_leader(Errand::EndToken(token));
     }
 }

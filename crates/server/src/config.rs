@@ -62,6 +62,8 @@ pub struct NodeConfig {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub names: Vec<String>,
     pub metrics: Option<SocketAddr>,
+    /// Where it serves Vault's protocol, once the admins have opened that port.
+    pub vault: Option<SocketAddr>,
     /// How many threads serve clients.
     pub threads: Option<NonZeroUsize>,
     // Frees the slot with no admin: 140 of 200 nodes were gone in 2.1 s. Off, since a node that has left must join

@@ -7,8 +7,18 @@ use base64::{
     prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD},
 };
 use jsonwebtoken::{Algorithm, EncodingKey};
-use kedge_core::policy::{Named, Tokens};
-use kedge_server::notary::{anchors, tokens};
+use kedge_core::{
+    bearer::Signers,
+    error::Code,
+    format::Format,
+    ids::Hash,
+    login::{Petition, Ruling},
+    mounts::Mounts,
+    policy::{ClientCa, Named, PolicyChange, Standing, Subject, Tokens, UriMapping, VaultTerms},
+    trust::{RegistryRoot, TrustRoot},
+    view::{Change, SecretState, View},
+};
+use kedge_server::notary::{Facts, Notary, anchors, tokens};
 use rcgen::KeyPair;
 use serde_json::{Value, json};
 
@@ -35,8 +45,8 @@ fn claims() -> Value {
     json!({"iss": "i", "aud": "a", "exp": 9, "sub": "job"})
 }
 
-fn log_in(key: Value, token: &str) -> Result<String, String> {
-    let issuer = Named {
+fn issuer(key: Value) -> Result<Named, String> {
+    Ok(Named {
         twins: Default::default(),
         presumed_twins: Default::default(),
         is_separate: false,
@@ -44,15 +54,98 @@ fn log_in(key: Value, token: &str) -> Result<String, String> {
         anchors: list(&[key])?.anchors,
         as_of_ms: 0,
         keeper: None,
-        tokens: None,
-    };
-    let terms = Tokens {
-        issuer: "i".into(),
-        audience: "a".into(),
-        claims: vec!["sub".into()],
-        lifetime_seconds: 600,
-    };
-    tokens::verify(token, &issuer, &terms, 0).map(|it| it.0)
+        tokens: Some(Tokens {
+            issuer: "i".into(),
+            audience: "a".into(),
+            claims: vec!["sub".into()],
+            lifetime_seconds: 600,
+        }),
+    })
+}
+
+fn log_in(key: Value, token: &str) -> Result<String, String> {
+    let issuer = issuer(key)?;
+    tokens::verify(token, &issuer, issuer.tokens.as_ref().unwrap(), 0).map(|it| it.0)
+}
+
+/// A cluster with the apps `pay` and `ops`, whose port for Vault's clients is open.
+struct Scene {
+    trust: TrustRoot,
+    notary: Notary,
+    view: View,
+    key: KeyPair,
+}
+
+impl Scene {
+    fn new(mappings: Vec<UriMapping>) -> Self {
+        let (root, (key, listed)) = (RegistryRoot::random(&mut rand::rng()), edwards());
+        let trust = TrustRoot {
+            registry: root.signing_key().public(),
+            ..TrustRoot::empty(Format::NEWEST)
+        };
+        let mut view = View::first(&trust);
+        view.apply(Change::Secret(SecretState::Anchored {
+            generation: 0,
+            hash: Hash::default(),
+        }));
+        let mut scene = Self {
+            notary: Notary::new(&root, &trust),
+            trust,
+            view,
+            key,
+        };
+        for app in ["pay", "ops"] {
+            scene.change(PolicyChange::App(app.parse().unwrap(), Default::default()));
+        }
+        scene.change(PolicyChange::AddClientCa(ClientCa::named(
+            issuer(listed).unwrap(),
+            mappings,
+        )));
+        scene.change(PolicyChange::Vault(VaultTerms {
+            lifetime_s: 900,
+            mounts: Mounts::new(vec!["secret=kv1".parse().unwrap()]).unwrap(),
+        }));
+        scene.set_revoked(Subject::VaultPort, false);
+        scene
+    }
+
+    fn change(&mut self, change: PolicyChange) {
+        self.view.apply(Change::Policy(change));
+    }
+
+    fn set_revoked(&mut self, subject: Subject, revoked: bool) {
+        let at = Default::default();
+        self.change(PolicyChange::Standing(subject, Standing { at, revoked }));
+    }
+
+    /// The app that the holder of a token with this `sub` becomes.
+    fn log_in(&self, sub: impl Into<Value>, app: Option<&str>) -> Result<String, Code> {
+        let petition = Petition::LogIn {
+            issuer: "ci".parse().unwrap(),
+            token: token(&self.key, "EdDSA", with(claims(), "sub", sub)).into(),
+            app: app.map(|it| it.parse().unwrap()),
+        };
+        let facts = Facts {
+            view: &self.view,
+            time_ms: 1000,
+            now: None,
+        };
+        let (Ruling::LoggedIn(token, _), _) = self.notary.rule(&petition, facts) else {
+            panic!("no answer");
+        };
+        let bearer =
+            Signers::of(&self.trust).read(token.map_err(|it| it.code)?.expose(), &self.view);
+        Ok(bearer.unwrap().caller(&self.view).unwrap().app.to_string())
+    }
+}
+
+fn mapping(pattern: &str, app: &str) -> UriMapping {
+    UriMapping {
+        pattern: format!("oidc://ci/{pattern}"),
+        app: app.parse().ok(),
+        may_write: false,
+        role: None,
+    }
 }
 
 fn edwards() -> (KeyPair, Value) {
@@ -177,4 +270,12 @@ fn a_token_needs_its_signature_its_issuer_and_its_audience() {
             .unwrap_err()
             .contains("no listed key")
     );
+}
+
+#[test]
+fn a_login_that_means_one_app_never_becomes_another() {
+    let scene = Scene::new(vec![mapping("job", "pay")]);
+    assert_eq!(scene.log_in("job", None), Ok("pay".into()));
+    assert_eq!(scene.log_in("job", Some("pay")), Ok("pay".into()));
+    assert_eq!(scene.log_in("job", Some("ops")), Err(Code::Forbidden));
 }

@@ -13,24 +13,30 @@ use std::{
 
 use kedge_audit::Event;
 use kedge_core::{
+    bearer::TokenText,
+    error::Error,
     ids::{AppId, AppName, IncarnationId, Nonce},
     login::{Petition, Ruling},
+    policy::CaName,
+    status::Refusal,
 };
 use kedge_node::Wanted;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::{
-    Leasing, Rush, Service,
+    Call, Leasing, Rush, Service, Ticket,
     account::Account,
     audit::Log,
     batches::Batches,
     excess::Excess,
     metrics::{Meters, Op},
+    petitions::Source,
     relay::{Relay, Subscription},
     rounds::{Lend, Rounds},
     shares::Share,
     stalls,
+    ticket::Need,
     turns::Line,
 };
 
@@ -131,15 +137,47 @@ impl Lane {
             .record_stranger(Event::CertificateRefused { from, why });
     }
 
+    pub fn token_refused(&self, from: IpAddr, why: &str) {
+        self.audit
+            .record_stranger(Event::TokenRefused { from, why });
+    }
+
     /// The registry's ruling, which is on record before the client has it.
     pub async fn petition(&self, from: IpAddr, petition: Petition) -> Ruling {
-        let mut ruling = self.service.petition(from, petition).await;
+        let mut ruling = self.service.petition(Source::Address(from), petition).await;
         if let Ruling::Sealed { minute, .. } = &mut ruling
             && let Some(minute) = minute.take()
         {
             self.audit.minute(from, &minute);
         }
         ruling
+    }
+
+    /// The same for a caller on Vault's port, which gets a token.
+    pub async fn log_in(
+        &self,
+        from: IpAddr,
+        (issuer, token): (CaName, TokenText),
+        app: Option<AppName>,
+    ) -> Result<TokenText, Error> {
+        let petition = Petition::LogIn { issuer, token, app };
+        // † Its callers count as one address, so that they leave most places to the library's logins.
+        match self.service.petition(Source::VaultPort, petition).await {
+            Ruling::LoggedIn(token, minute) => {
+                minute.iter().for_each(|it| self.audit.minute(from, it));
+                token
+            }
+            Ruling::Unheard(error) => Err(error),
+            _ => Err(Refusal::NoRegistry.into()),
+        }
+    }
+
+    /// A confirm for bytes that have arrived, and are yet to be decrypted. If it says so, it serves for their reads too.
+    pub fn confirm_arrival(&self) -> (Ticket, bool) {
+        // A node that is behind borrows its reads, and does not wait for the head.
+        let is_for_reads = !self.service.gate.is_behind();
+        let need = if is_for_reads { Need::Head } else { Need::View };
+        (self.rounds.confirm_for(need, 1, Call::new(0)), is_for_reads)
     }
 
     /// A crowded node keeps its last connections for clients that will use them.

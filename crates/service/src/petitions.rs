@@ -34,9 +34,17 @@ const BYTES_A_PLACE: usize = 4 << 10;
 const _: () = assert!(MAX_MESSAGE_BYTES / BYTES_A_PLACE < AT_ONCE_AN_ADDRESS);
 const PATIENCE: Duration = Duration::from_secs(2);
 
+/// Whose places a petition takes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Source {
+    Address(IpAddr),
+    /// All of its callers together.
+    VaultPort,
+}
+
 pub(crate) struct Petitions {
     places: Semaphore,
-    by_address: Mutex<HashMap<IpAddr, Weak<Semaphore>>>,
+    by_address: Mutex<HashMap<Source, Weak<Semaphore>>>,
     /// The registry's answer to [`Petition::Key`], which never changes.
     key: OnceLock<Ruling>,
     next_id: AtomicU64,
@@ -56,7 +64,7 @@ impl Default for Petitions {
 }
 
 impl Petitions {
-    fn places_of(&self, address: IpAddr) -> Arc<Semaphore> {
+    fn places_of(&self, address: Source) -> Arc<Semaphore> {
         let mut all = self.by_address.lock();
         if all.len() == all.capacity() {
             all.retain(|_, places| places.strong_count() > 0);
@@ -80,7 +88,7 @@ impl Drop for Waiting<'_> {
 }
 
 impl Service {
-    pub(crate) async fn petition(&self, from: IpAddr, petition: Petition) -> Ruling {
+    pub(crate) async fn petition(&self, from: Source, petition: Petition) -> Ruling {
         let ruling = timeout(PATIENCE, self.carry(from, petition)).await;
         let ruling = ruling.unwrap_or_else(|_| Err(Refusal::NoRegistry.into()));
         ruling.unwrap_or_else(Ruling::Unheard)
@@ -92,7 +100,7 @@ impl Service {
         }
     }
 
-    async fn carry(&self, from: IpAddr, petition: Petition) -> Result<Ruling, Error> {
+    async fn carry(&self, from: Source, petition: Petition) -> Result<Ruling, Error> {
         // Its client can do nothing meanwhile, so it had better try elsewhere.
         if self.gate.standing().view.is_none() || self.gate.is_out_of_touch() {
             return Err(Refusal::NoRegistry.into());

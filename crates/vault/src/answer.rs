@@ -138,6 +138,10 @@ pub fn refused(error: kedge_client::Error) -> Failure {
 }
 
 impl Failure {
+    pub fn error(&self) -> &Error {
+        &self.0
+    }
+
     pub fn message(&self) -> &str {
         &self.0.message
     }

@@ -60,6 +60,7 @@ targets! {
     kubernetes::kubernetes_call from call_seeds,
     login::petition from petition_seeds,
     login::token from token_seeds,
+    login::bearer_token from bearer_seeds,
     login::anchors from anchor_seeds,
     store::segments from edit_seeds,
     store::sealed_file from sealed_seeds,

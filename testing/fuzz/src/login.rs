@@ -3,10 +3,11 @@
 use std::sync::LazyLock;
 
 use kedge_core::{
+    bearer::{Bearer, Signers, TokenText},
     format::Format,
     ids::Hash,
     login::{Envelope, Petition, Plea, Ruling, Wish},
-    policy::{Named, Tokens},
+    policy::{ClientId, Named, Tokens},
     trust::{RegistryRoot, TrustRoot},
     view::{SecretState, View},
     wire,
@@ -108,6 +109,37 @@ pub fn token_seeds() -> Vec<Vec<u8>> {
     headers
         .map(|it| format!("{it}.{claims}.").into_bytes())
         .into()
+}
+
+pub fn bearer_token(input: &[u8]) {
+    let (signers, view) = (Signers::of(&TrustRoot::empty(Format::NEWEST)), &CLUSTER.1);
+    let signed = wire::decode(input).map(|it| TokenText::of(&it));
+    let text = String::from_utf8_lossy(input);
+    for text in signed.iter().map(TokenText::expose).chain([&*text]) {
+        assert!(signers.read(text, view).is_err());
+    }
+}
+
+/// As bytes and as text, by a key that is not the registry's.
+pub fn bearer_seeds() -> Vec<Vec<u8>> {
+    let bearer = Bearer {
+        id: [1; 8],
+        series: [2; 8],
+        root: 0,
+        ca: Hash::default(),
+        anchor: ClientId([3; 8]),
+        uri: "oidc://ci/web".into(),
+        app: "pay".parse().unwrap(),
+        secret: None,
+        issued_s: 4,
+        ends_s: 5,
+    };
+    let signer = RegistryRoot::random(&mut rand::rng()).signing_key();
+    let signed = signer.sign(&Default::default(), bearer);
+    vec![
+        wire::encode(&signed),
+        TokenText::of(&signed).expose().into(),
+    ]
 }
 
 pub fn anchors(input: &[u8]) {

@@ -42,7 +42,10 @@ impl Policy {
                 || later.client_cas.get(hash).is_some_and(has_no_key)
         });
         let subjects = (apps.map(|it| Subject::App(it.0.clone())))
-            .chain(cas.map(|it| Subject::ClientCa(*it.0)));
+            .chain(cas.map(|it| Subject::ClientCa(*it.0)))
+            .chain(
+                Some(Subject::VaultPort).filter(|it| later.is_revoked(it) && !self.is_revoked(it)),
+            );
         for subject in Vec::from_iter(subjects) {
             taken.push(subject.to_string());
             self.apply(PolicyChange::Standing(

@@ -18,6 +18,8 @@ pub enum Subject {
     Issuer(PublicKey),
     Release(Hash),
     ClientCa(Hash),
+    /// It counts as revoked while it is closed again.
+    VaultPort,
 }
 
 /// The last word on a subject. Of two in one moment, the revocation is the greater.
@@ -155,6 +157,7 @@ impl Policy {
             (Subject::ClientCa(hash), false) => {
                 self.client_cas.extend(self.revoked_cas.remove_entry(&hash));
             }
+            (Subject::VaultPort, _) => {}
         }
     }
 
@@ -190,6 +193,7 @@ impl fmt::Display for Subject {
             Self::Issuer(key) => write!(f, "issuer {key}"),
             Self::Release(release) => write!(f, "release {release}"),
             Self::ClientCa(hash) => write!(f, "client CA {hash}"),
+            Self::VaultPort => f.write_str("Vault's port"),
         }
     }
 }

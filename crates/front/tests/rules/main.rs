@@ -12,6 +12,7 @@ mod old_clients;
 mod parked;
 mod trails;
 mod truth;
+mod vault;
 mod vetoes;
 
 use std::{
@@ -383,7 +384,11 @@ impl Port {
         Self::of(Script::serving())
     }
 
-    fn of(mut script: Script) -> Self {
+    fn of(script: Script) -> Self {
+        Self::with_vault(script, None)
+    }
+
+    fn with_vault(mut script: Script, vault: Option<TcpListener>) -> Self {
         let ca = new_ca("known");
         let listed = ClientCa::new(ca.der().to_vec(), UriScheme::Native);
         script.change_policy(PolicyChange::AddClientCa(listed));
@@ -398,6 +403,7 @@ impl Port {
             gate: script.node.gate(),
             root: root(),
             listener,
+            vault,
             tls_key: own.key,
             threads: NonZeroUsize::MIN,
             audit: kedge_service::Subfolder::at(audit.path()).unwrap(),

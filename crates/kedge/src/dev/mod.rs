@@ -90,6 +90,7 @@ pub fn restore(dir: &Path, opened: Opened<'_>) -> Result<Report> {
         nodes: Some(3),
         registries: None,
         regions: None,
+        vault_ports: opened.contents.policy.vault.is_some(),
     };
     if !dir.join(RESTORING).exists() || setup::has_cluster(dir)? {
         machine::check_unused(dir)?;
@@ -211,6 +212,12 @@ fn manifest(layout: &Layout, processes: &Processes, status: &Status) -> Value {
         if let Some(id) = server.node {
             entry["id"] = json!(id);
             entry["url"] = json!(format!("https://{}", server.address));
+        }
+        if let Some(port) = server.vault_port {
+            entry["vault_url"] = json!(format!(
+                "https://{}",
+                machine::Address::loopback(port.get())
+            ));
         }
         entry
     };

@@ -3,6 +3,7 @@
 use std::{
     env, fs, io,
     net::{Ipv4Addr, TcpListener},
+    num::NonZeroU16,
     ops::Range,
     os::unix::fs::symlink,
     path::{Path, PathBuf},
@@ -33,6 +34,9 @@ pub struct Plan {
     regions: Vec<String>,
     /// The authority's. The replicas' follow, then the nodes'.
     first_port: u16,
+    /// Then each node's port for Vault's clients comes last.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_vault_ports: bool,
 }
 
 impl Plan {
@@ -66,6 +70,11 @@ impl Plan {
             plan.registries,
             plan.regions.join(",")
         );
+        ensure!(
+            plan.has_vault_ports || !asked.vault_ports,
+            "the cluster in {} was made without --vault-ports; choose another --dir",
+            folder.display()
+        );
         Ok(plan)
     }
 
@@ -82,6 +91,10 @@ impl Plan {
             self.region(index),
             self.address(1 + self.registries + index),
         )
+    }
+
+    pub fn vault_port(&self, node: u16) -> Option<NonZeroU16> {
+        NonZeroU16::new(self.ports().end - self.nodes + node).filter(|_| self.has_vault_ports)
     }
 
     /// The last run's processes may take a moment to go.
@@ -108,6 +121,7 @@ impl Plan {
                 .clone()
                 .unwrap_or(["a", "b", "c"].map(Into::into).into()),
             first_port: 0,
+            has_vault_ports: asked.vault_ports,
         };
         ensure!(
             [1, 3, 5].contains(&plan.registries),
@@ -137,7 +151,8 @@ impl Plan {
     }
 
     fn port_count(&self) -> u64 {
-        (1 + u64::from(self.registries) + u64::from(self.nodes)) * u64::from(PORTS)
+        let for_vault = u64::from(self.nodes) * u64::from(self.has_vault_ports);
+        (1 + u64::from(self.registries) + u64::from(self.nodes)) * u64::from(PORTS) + for_vault
     }
 
     fn address(&self, server: u16) -> Address {
@@ -170,6 +185,7 @@ fn clusters_that_are_not_running_get_different_ports() {
         nodes: None,
         registries: None,
         regions: None,
+        vault_ports: false,
     };
     let folders = [(); 100].map(|()| tempfile::tempdir().unwrap());
     let mut ports = folders
@@ -195,4 +211,7 @@ pub struct Dev {
     /// The regions over which the servers are spread [default: a,b,c]
     #[arg(long, value_delimiter = ',', value_parser = machine::parse_region)]
     pub(super) regions: Option<Vec<String>>,
+    /// Give each key node a port for Vault's clients, for `kedge vault open`
+    #[arg(long)]
+    pub(super) vault_ports: bool,
 }

@@ -3,7 +3,7 @@
 //! Each step's result appears whole or not at all, so a run that was cut short is simply resumed.
 
 use std::{
-    num::NonZeroUsize,
+    num::{NonZeroU16, NonZeroUsize},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -45,6 +45,7 @@ pub struct Server {
     pub node: Option<NodeId>,
     pub region: String,
     pub address: Address,
+    pub vault_port: Option<NonZeroU16>,
     pub folder: PathBuf,
     pub command: Vec<String>,
     pub log: PathBuf,
@@ -78,7 +79,9 @@ impl Layout {
                 &restore::cluster::node_folder(index.into()),
                 plan.node(index),
             );
-            server.node = Some(issue_platform(&mut operator, server, plan.nodes)?);
+            let options = node_options(plan, index);
+            server.vault_port = options.vault_port;
+            server.node = Some(issue_platform(&mut operator, server, options)?);
         }
         layout.allow_this_build(&mut operator)?;
         Ok(layout)
@@ -104,6 +107,7 @@ impl Layout {
             node: None,
             region,
             address,
+            vault_port: None,
             folder,
             command: vec![executable, "serve".into(), role.into(), config],
             log: self.logs.join(format!("{name}.log")),
@@ -137,8 +141,7 @@ impl Layout {
 
 /// The cluster of a new development folder, from a backup.
 pub fn restore(folder: &Path, plan: &Plan, opened: Opened<'_>) -> Result<Report> {
-    let nodes = (0..plan.nodes).map(|index| plan.node(index));
-    let nodes = nodes.map(|(region, address)| (region, node_options(address, plan.nodes), None));
+    let nodes = (0..plan.nodes).map(|it| (plan.node(it).0, node_options(plan, it), None));
     let purpose = restore::Purpose::Development;
     let earlier = restore::cluster::EarlierClusters::of(&opened, None, None)?;
     restore::cluster::restore(
@@ -175,19 +178,23 @@ fn init(folder: &Path, plan: &Plan) -> Init {
     Init { folder, shape }
 }
 
-fn node_options(address: Address, nodes: u16) -> NodeOptions {
+fn node_options(plan: &Plan, index: u16) -> NodeOptions {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     NodeOptions {
         names: vec!["localhost".into()],
         // Twice its share of the machine, since the nodes are seldom all busy.
-        threads: NonZeroUsize::new(cores.min((2 * cores).div_ceil(nodes.into()))),
-        ..NodeOptions::at(address)
+        threads: NonZeroUsize::new(cores.min((2 * cores).div_ceil(plan.nodes.into()))),
+        vault_port: plan.vault_port(index),
+        ..NodeOptions::at(plan.node(index).1)
     }
 }
 
-fn issue_platform(operator: &mut Operator, server: &Server, nodes: u16) -> Result<NodeId> {
+fn issue_platform(
+    operator: &mut Operator,
+    server: &Server,
+    options: NodeOptions,
+) -> Result<NodeId> {
     if !server.folder.exists() {
-        let options = node_options(server.address.clone(), nodes);
         platform::issue(operator, &server.region, options, None, &server.folder)?;
     }
     Ok(PlatformCredential::read(&server.folder.join(machine::CREDENTIAL))?.node())

@@ -27,7 +27,7 @@ use crate::report::{Report, quoted};
 
 const MAX_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 /// Cluster time trails by a second or so.
-const MIN_LIFETIME: Duration = Duration::from_secs(5);
+pub const MIN_LIFETIME: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct AddIssuer {

@@ -3,7 +3,7 @@
 use std::{
     fmt, fs, io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    num::NonZeroUsize,
+    num::{NonZeroU16, NonZeroUsize},
     path::{Path, PathBuf},
     str::FromStr,
 };
@@ -165,6 +165,9 @@ pub fn write_node(
         names: options.names.clone(),
         metrics: Some(options.address.listen(METRICS_OFFSET)),
         threads: options.threads,
+        vault: options
+            .vault_port
+            .map(|it| options.address.listen_at(it.get())),
         leave_on_stop: options.leave_on_stop,
         peer: options.address.port(PEER_OFFSET),
         client: options.address.port(0),
@@ -264,8 +267,12 @@ impl Address {
     }
 
     fn listen(&self, offset: u16) -> SocketAddr {
+        self.listen_at(self.port + offset)
+    }
+
+    fn listen_at(&self, port: u16) -> SocketAddr {
         let any = IpAddr::V6(Ipv6Addr::UNSPECIFIED);
-        SocketAddr::new(self.host.parse().unwrap_or(any), self.port + offset)
+        SocketAddr::new(self.host.parse().unwrap_or(any), port)
     }
 
     fn port(&self, offset: u16) -> Port {
@@ -333,6 +340,10 @@ pub struct NodeOptions {
     /// How many threads serve clients [default: as the machine's cores allow]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
+    /// Also listen for Vault's clients on this port, such as 8200. See `kedge vault`
+    #[arg(long, value_name = "PORT")]
+    #[serde(default, with = "kedge_core::format::since_7")]
+    pub vault_port: Option<NonZeroU16>,
 }
 
 impl NodeOptions {
@@ -341,6 +352,7 @@ impl NodeOptions {
             address,
             names: Vec::new(),
             leave_on_stop: false,
+            vault_port: None,
             threads: None,
         }
     }

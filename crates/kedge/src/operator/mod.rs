@@ -38,6 +38,7 @@ mod secret;
 mod status;
 mod time;
 mod usage;
+mod vault;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -65,6 +66,9 @@ pub enum Command {
     /// Trust your own CAs, or issuers of tokens, to say who a client is
     #[command(subcommand)]
     Ca(ca::Command),
+    /// Serve Vault's clients at the key nodes, with no agent
+    #[command(subcommand)]
+    Vault(vault::Command),
     /// Choose which executables may run
     #[command(subcommand)]
     Release(release::Command),
@@ -121,6 +125,7 @@ impl Command {
             Self::App(command) => command.run(&mut operator()?),
             Self::Policy(command) => command.run(&mut operator()?),
             Self::Ca(command) => command.run(&mut operator()?),
+            Self::Vault(command) => command.run(&mut operator()?),
             Self::Release(command) => command.run(operator),
             Self::Format(command) => command.run(&mut operator()?),
             Self::Platform(command) => command.run(&mut operator()?),

@@ -219,7 +219,7 @@ impl State {
                 slots.any(|slot| slot.issuer == Some(*key)),
             ),
             Subject::Release(hash) => (policy.releases.len(), policy.releases.contains_key(hash)),
-            Subject::App(_) | Subject::ClientCa(_) => return Ok(()),
+            Subject::App(_) | Subject::ClientCa(_) | Subject::VaultPort => return Ok(()),
         };
         require(
             is_known || policy.is_revoked(subject) || listed < MAX_LISTED,

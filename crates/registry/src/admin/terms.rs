@@ -105,6 +105,7 @@ impl Action {
             | Self::Share(..)
             | Self::LeaseDecrypts(..)
             | Self::LeaseDerives(..)
+            | Self::OpenVaultPort(_)
             | Self::Destroy(_, Destruction::Announce { .. } | Destruction::Confirm { .. })
             | Self::DeprecateRelease(_)
             | Self::ReplaceReplica { .. }
@@ -136,7 +137,7 @@ impl Action {
                 | Revocation::ClientCa(_)
                 | Revocation::Between(..),
             ) => ONE_ADMIN.from(When::Always).cutting_clients(),
-            Self::Destroy(_, Destruction::CallOff) => ONE_ADMIN,
+            Self::Destroy(_, Destruction::CallOff) | Self::CloseVaultPort => ONE_ADMIN,
             // The new set carries the threshold's signatures, and the number of the set that it follows.
             Self::ReplaceAdmins(next) if next.admins.disowns => ONE_ADMIN.cutting_clients(),
             Self::ReplaceAdmins(_) => ONE_ADMIN,

@@ -4,6 +4,7 @@ mod chains;
 mod context;
 mod departures;
 mod ended;
+mod endings;
 mod genesis;
 mod inquiry;
 mod judging;
@@ -20,6 +21,7 @@ use std::{
 
 use departures::Departures;
 pub(crate) use ended::EndedTerms;
+use endings::Endings;
 use genesis::Genesis;
 use inquiry::Inquiry;
 use judging::Judging;
@@ -69,6 +71,7 @@ pub(crate) struct Leader {
     /// From processes with a slot, for the next batch.
     holding: BTreeMap<IncarnationId, Hash>,
     departures: Departures,
+    endings: Endings,
     /// Each kind of decision waits for its last proposal, so it is made on the state it will meet.
     in_flight: BTreeMap<Lane, ProposalId>,
 }
@@ -83,6 +86,7 @@ enum Lane {
     Recovery,
     Branch,
     Order,
+    Endings,
 }
 
 impl Registry {
@@ -155,6 +159,7 @@ impl Leader {
             holders: BTreeSet::new(),
             holding: BTreeMap::new(),
             departures: Departures::default(),
+            endings: Endings::default(),
             in_flight: BTreeMap::new(),
         }
     }
@@ -252,6 +257,7 @@ impl Leader {
             Errand::Publish(publication) if state.published(&publication).is_some() => {
                 cx.propose(&Command::Publish(publication));
             }
+            Errand::EndToken(token) => self.endings.add(token, cx),
             Errand::Shelved(slot, name) => _ = cx.propose(&Command::Shelved(slot, name)),
             Errand::Object(node, seen) if state.heeds(&node, &seen) => {
                 tracing::error!(%node, ?seen, "a key node remembers more than the registry");
@@ -295,6 +301,7 @@ impl Leader {
             self.decide(cx, Lane::Secret, |it, cx| it.genesis.review(cx));
             self.decide(cx, Lane::Secret, |it, cx| it.rotation.review(cx));
             self.decide(cx, Lane::Time, |it, cx| it.time.review(cx));
+            self.decide(cx, Lane::Endings, |it, cx| it.endings.review(cx));
         } else {
             self.decide(cx, Lane::Recovery, |it, cx| it.inquiry.as_mut()?.review(cx));
         }

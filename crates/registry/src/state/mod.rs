@@ -44,6 +44,7 @@ use kedge_core::{
     audit::AuditHead,
     branches::{Cause, Mark},
     carry::CarriedBlock,
+    ended::{Ending, Endings},
     format::{Format, since_2, since_3},
     ids::{Hash, IncarnationId, NodeId},
     log::{Head, Header},
@@ -178,6 +179,8 @@ pub(crate) enum Command {
     ),
     /// The only one that this release proposes at format 4 or 5.
     Migrate(Leap, Cause),
+    /// It also drops those that have expired.
+    EndTokens(Vec<Ending>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -329,6 +332,11 @@ impl State {
             Command::Genesis(hash) => self.anchor_secret(hash),
             Command::Publish(publication) => self.publish(&publication),
             Command::Time(time_ms) => self.move_time(time_ms),
+            Command::EndTokens(tokens) => self.change(Change::EndTokens(Endings {
+                series: self.view.token_series().unwrap_or_default(),
+                time_ms: self.time_ms,
+                tokens,
+            })),
         }
         None
     }
@@ -372,11 +380,11 @@ impl StateMachine for State {
 
     /// These take no process's seat, except that an anchor may complete a removal.
     fn is_routine(command: &[u8]) -> bool {
-        use Command::{Anchor, AuditHeads, Carry, Term, Time};
+        use Command::{Anchor, AuditHeads, Carry, EndTokens, Term, Time};
         let command = wire::decode(command);
         matches!(
             command,
-            Ok(Anchor(..) | Carry(_) | Term { .. } | Time(_) | AuditHeads(_))
+            Ok(Anchor(..) | Carry(_) | Term { .. } | Time(_) | AuditHeads(_) | EndTokens(_))
         )
     }
 

@@ -38,5 +38,6 @@ mod roll;
 mod terms;
 mod time;
 mod trust;
+mod vault;
 mod witnesses;
 mod world;

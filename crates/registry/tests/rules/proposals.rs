@@ -27,7 +27,7 @@ fn with_app() -> World {
     world
 }
 
-fn propose(world: &mut World, action: Action) -> Endorsed<Order> {
+pub fn propose(world: &mut World, action: Action) -> Endorsed<Order> {
     let mut order = world.draft(action.clone());
     let Answer::Foreseen(outlook) = world.call(Call::Foresee(action.into())) else {
         panic!("no outlook");
@@ -36,7 +36,7 @@ fn propose(world: &mut World, action: Action) -> Endorsed<Order> {
     world.keys.endorse(order)
 }
 
-fn refusal(world: &mut World, order: &Endorsed<Order>) -> Option<String> {
+pub fn refusal(world: &mut World, order: &Endorsed<Order>) -> Option<String> {
     match world.submit(order, 5) {
         Answer::Done { .. } => None,
         Answer::Refused(why) => Some(why),

@@ -3,24 +3,29 @@
 //! It keeps no state. A certificate only says who a client is, and nodes judge each request anew.
 
 pub mod anchors;
+mod bearers;
+mod facts;
 mod issuer_keys;
+mod logins;
 pub mod tokens;
 mod workers;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
+pub use facts::Facts;
 use kedge_core::{
-    clock::{Span, in_doubt},
+    bearer::Signers,
     crypto::{Signed, UnsealKey},
+    ended::Ending,
     error::{Code, Error},
-    ids::Hash,
     login::{Envelope, Minute, Petition, PetitionKey, Plea, Publication, Ruling, Verdict, Wish},
-    policy::{CaName, Caller, ClientCa, ClientUri, Named, bind_uri},
+    policy::{CaName, Caller, ClientCa, Named, bind_uri},
     trust::{RegistryRoot, TrustRoot},
     view::View,
 };
 use kedge_front::identity::{self, Grounds};
 use kedge_registry::overlap;
+use logins::Login;
 use rustls::{
     SignatureScheme,
     crypto::{WebPkiSupportedAlgorithms, aws_lc_rs},
@@ -42,25 +47,23 @@ pub struct Notary {
     keyring: Arc<Keyring>,
     ca_certificate: Vec<u8>,
     cluster: kedge_core::ids::ClusterId,
+    signers: Signers,
     key: UnsealKey,
     public: Signed<PetitionKey>,
     algorithms: WebPkiSupportedAlgorithms,
-}
-
-/// What the registry knew after a petition had arrived.
-#[derive(Clone, Copy)]
-pub struct Facts<'a> {
-    pub view: &'a View,
-    pub time_ms: u64,
-    /// Unless `time_ms` is current.
-    pub now: Option<Span>,
 }
 
 pub enum Outcome {
     Asked,
     Certified,
     Refused,
+    Errand(Errand),
+}
+
+/// For the registry's leader.
+pub enum Errand {
     Publish(Box<Publication>),
+    End(Ending),
 }
 
 impl Notary {
@@ -71,6 +74,7 @@ impl Notary {
             keyring: Keyring::new(root, None),
             ca_certificate: trust.ca_for_clients().into(),
             cluster,
+            signers: Signers::of(trust),
             key,
             algorithms: aws_lc_rs::default_provider().signature_verification_algorithms,
         }
@@ -96,6 +100,25 @@ impl Notary {
                 };
                 return (ruling, Outcome::Asked);
             }
+            Petition::LogIn { issuer, token, app } => {
+                let issue = |facts| self.issue_token((issuer, token), app.as_ref(), facts);
+                return match facts.at_both_ends(issue) {
+                    Ok((token, minute)) => (
+                        Ruling::LoggedIn(Ok(token), Some(minute)),
+                        Outcome::Certified,
+                    ),
+                    Err(error) => (
+                        Ruling::LoggedIn(Err(error.clone()), minute_of(&error)),
+                        Outcome::Refused,
+                    ),
+                };
+            }
+            Petition::LogOut(token) => {
+                return match self.ending_of(token, facts) {
+                    Ok(ending) => (Ruling::LoggingOut, Outcome::Errand(Errand::End(ending))),
+                    Err(error) => (Ruling::Unheard(error), Outcome::Asked),
+                };
+            }
             Petition::Sealed { key, plea } => (key, plea),
         };
         let mut keys = [&self.key]
@@ -106,33 +129,16 @@ impl Notary {
             let damaged = Error::new(Code::Invalid, "the registry can't open this petition");
             return (Ruling::Unheard(damaged), Outcome::Refused);
         };
-        let (verdict, outcome, minute) = match self.judge_in_time(plea, &envelope, facts) {
+        let judged = facts.at_both_ends(|facts| self.judge(plea.clone(), &envelope, facts));
+        let (verdict, outcome, minute) = match judged {
             Ok((verdict, outcome, minute)) => (Ok(verdict), outcome, minute),
             Err(error) => {
-                let why = (error.code == Code::Forbidden).then(|| error.message.chars());
-                let minute = why.map(|it| Minute::Refused(it.take(MAX_REASON_CHARS).collect()));
+                let minute = minute_of(&error);
                 (Err(error), Outcome::Refused, minute)
             }
         };
         let ruling = envelope.seal_verdict(&verdict, minute, &mut rand::rng());
         (ruling, outcome)
-    }
-
-    /// Where the present is a span, a verdict must hold at both of its ends.
-    fn judge_in_time(
-        &self,
-        plea: Plea,
-        envelope: &Envelope,
-        facts: Facts<'_>,
-    ) -> Result<(Verdict, Outcome, Option<Minute>), Error> {
-        let Some(span) = facts.now else {
-            return self.judge(plea, envelope, facts);
-        };
-        let at = |time_ms| self.judge(plea.clone(), envelope, Facts { time_ms, ..facts });
-        match (at(span.earliest_ms), at(span.latest_ms)) {
-            (Ok(_), Err(_)) | (Err(_), Ok(_)) => Err(in_doubt("whether this credential is valid")),
-            (verdict, _) => verdict,
-        }
     }
 
     fn judge(
@@ -141,12 +147,6 @@ impl Notary {
         envelope: &Envelope,
         facts: Facts<'_>,
     ) -> Result<(Verdict, Outcome, Option<Minute>), Error> {
-        if facts.time_ms == 0 || !facts.view.secret.is_anchored() {
-            return Err(Error::new(
-                Code::Unavailable,
-                "the cluster does not serve yet",
-            ));
-        }
         let is_renewal = matches!(plea, Plea::Signed { .. });
         let (online, Caller { app, instance, .. }) = match plea {
             Plea::LogIn {
@@ -154,13 +154,14 @@ impl Notary {
                 token,
                 key,
                 secret,
-            } => log_in(
-                &issuer,
-                &zeroize::Zeroizing::new(token),
-                &key,
-                secret,
-                facts,
-            )?,
+            } => {
+                let token = zeroize::Zeroizing::new(token);
+                log_in(
+                    Login::judge(&issuer, &token, None, secret, facts)?,
+                    &key,
+                    facts.view,
+                )?
+            }
             Plea::Signed {
                 wish,
                 chain,
@@ -179,10 +180,7 @@ impl Notary {
                 }
             }
         };
-        let left_ms = online.lifetime.as_millis() as u64 / 2;
-        if (facts.now).is_some_and(|it| it.latest_ms - it.earliest_ms > left_ms) {
-            return Err(in_doubt("when a new certificate should end"));
-        }
+        facts.check_can_date(online.lifetime)?;
         let roots = &facts.view.policy.custody.roots;
         let may_certify = roots.newest() > 0 || !self.ca_certificate.is_empty();
         let root = self.keyring.newest(roots).filter(|_| may_certify);
@@ -234,44 +232,18 @@ impl Notary {
     }
 }
 
-fn log_in(
-    name: &CaName,
-    token: &str,
-    key: &[u8],
-    secret: Option<Hash>,
-    Facts { view, time_ms, .. }: Facts<'_>,
-) -> Result<(Online, Caller), Error> {
-    let unknown = || {
-        forbid(format!(
-            "no token issuer named {name} is trusted; an admin can run `kedge ca list`"
-        ))
-    };
-    let (hash, ca) = view.policy.ca_named(name).ok_or_else(unknown)?;
-    let (named, terms) = (ca.named.as_ref().zip(ca.tokens())).ok_or_else(unknown)?;
-    let (uri, anchor, claims) = tokens::verify(token, named, terms, time_ms).map_err(forbid)?;
-    let parsed = ClientUri::parse(&uri).map_err(forbid)?;
-    let unmapped = || {
-        forbid(format!(
-            "no mapping of issuer {name} matches {uri}; an admin can run `kedge ca add-issuer`"
-        ))
-    };
-    let mut caller = Caller::of(hash, ca, parsed).ok_or_else(unmapped)?;
-    (caller.chain.anchor, caller.secret) = (Some(anchor), secret);
-    // † Whoever is revoked, or has keys from another master secret, gets no certificate.
-    view.authorize(&caller, time_ms)?;
-    // Another listing may name its clients by claims that only the token has.
-    (view.policy).check_other_names(&hash, |claim| tokens::segment_of(&claims, claim).ok())?;
+fn log_in(login: Login, key: &[u8], view: &View) -> Result<(Online, Caller), Error> {
     let online = Online {
-        app: caller.app.clone(),
-        uri: bind_uri(uri, view.secret.anchored_hash()),
+        app: login.caller.app.clone(),
+        uri: bind_uri(login.uri, view.secret.anchored_hash()),
         key: ClientKey::from_der(key).map_err(invalid)?,
-        grounds: Grounds::Token(hash, anchor),
+        grounds: Grounds::Token(login.caller.ca, login.anchor),
         serial: None,
         certifier: None,
-        lifetime: Duration::from_secs(terms.lifetime_seconds.into()),
+        lifetime: login.lifetime,
         has_leeway: false,
     };
-    Ok((online, caller))
+    Ok((online, login.caller))
 }
 
 fn renewal(caller: &Caller, certificate: &[u8], view: &View) -> Result<Online, Error> {
@@ -348,7 +320,15 @@ fn publish(
         anchors,
         as_of_ms,
     };
-    Ok((Verdict::Taken, Outcome::Publish(publication.into())))
+    Ok((
+        Verdict::Taken,
+        Outcome::Errand(Errand::Publish(publication.into())),
+    ))
+}
+
+fn minute_of(refusal: &Error) -> Option<Minute> {
+    let why = (refusal.code == Code::Forbidden).then(|| refusal.message.chars());
+    why.map(|it| Minute::Refused(it.take(MAX_REASON_CHARS).collect()))
 }
 
 fn forbid(why: impl Into<String>) -> Error {

@@ -10,7 +10,7 @@ use std::{
 use kedge_core::{
     error::{Code, Error},
     limits::DEADLINE,
-    login::{Publication, Ruling},
+    login::Ruling,
     session::ToNode,
     wire,
 };
@@ -19,7 +19,7 @@ use kedge_registry::Hearing;
 use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 
-use super::{Facts, Notary, Outcome};
+use super::{Errand, Facts, Notary, Outcome};
 use crate::process;
 
 /// About a second's work for one thread.
@@ -45,10 +45,10 @@ impl Workers {
         notary: Notary,
         network: Network,
         counts: Counts,
-        publish: impl Fn(Box<Publication>) + Send + Sync + 'static,
+        pass_on: impl Fn(Errand) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let (queue, hearings) = mpsc::sync_channel::<(Instant, Box<Hearing>)>(QUEUE);
-        let shared = Arc::new((notary, Mutex::new(hearings), publish));
+        let shared = Arc::new((notary, Mutex::new(hearings), pass_on));
         for _ in 0..(process::cores() / 2).clamp(1, MAX_THREADS) {
             let (shared, network, counts) = (shared.clone(), network.clone(), counts.clone());
             thread::Builder::new()
@@ -58,7 +58,7 @@ impl Workers {
                     if cfg!(target_os = "linux") {
                         let _ = rustix::process::nice(NICENESS);
                     }
-                    let (notary, hearings, publish) = &*shared;
+                    let (notary, hearings, pass_on) = &*shared;
                     let next = || hearings.lock().recv().ok();
                     while let Some((arrived, hearing)) = next() {
                         // Its client has gone.
@@ -76,7 +76,7 @@ impl Workers {
                             Outcome::Asked => {}
                             Outcome::Certified => _ = counts.certified.inc(),
                             Outcome::Refused => _ = counts.refused.inc(),
-                            Outcome::Publish(publication) => publish(publication),
+                            Outcome::Errand(errand) => pass_on(errand),
                         }
                         answer(&network, &hearing, ruling);
                     }
@@ -108,7 +108,7 @@ impl Counts {
         for (name, help, counter) in [
             (
                 "certificates_issued",
-                "For logins and renewals",
+                "For logins and renewals, with the tokens for Vault's clients",
                 &self.certified,
             ),
             (

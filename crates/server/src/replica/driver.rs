@@ -31,7 +31,7 @@ use crate::{
     config::host_of,
     genesis::Memory,
     keyring::{Held, Keyring, LACKS_ROOT},
-    notary::Workers,
+    notary::{Errand, Workers},
     overview::page,
     process::{Sleeps, Timer},
     vetting::Vetting,
@@ -199,7 +199,8 @@ impl Driver {
             Input::Bearing(reply) => {
                 _ = reply.send(self.registry.bearing().with_signers(self.signers()))
             }
-            Input::Publish(publication) => self.registry.publish(publication),
+            Input::Errand(Errand::Publish(publication)) => self.registry.publish(publication),
+            Input::Errand(Errand::End(token)) => self.registry.end_token(token),
             Input::HasVote(reply) => self.vote_checks.push((self.registry.check_vote(), reply)),
             Input::HandOver => self.registry.hand_over(),
         }

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use kedge_core::{
     format::Format,
     ids::{Hash, IncarnationId},
-    login::Publication,
     session::{Registration, ToRegistry},
     wire,
 };
@@ -41,7 +40,7 @@ pub(super) enum Input {
         unread: Option<Format>,
     },
     Bearing(oneshot::Sender<Bearing>),
-    Publish(Box<Publication>),
+    Errand(crate::notary::Errand),
     HasVote(oneshot::Sender<bool>),
     HandOver,
 }

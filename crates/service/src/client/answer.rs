@@ -14,7 +14,7 @@ impl Client {
         self.answer_after(request, call, None)
     }
 
-    /// A get or a use of a key needs no confirm of its own, if it had arrived when [`Self::confirm_reads`] was asked for `ticket`.
+    /// A get or a query needs no confirm of its own, if it had arrived when [`Self::confirm_reads`] was asked for `ticket`.
     pub async fn answer_after(
         &self,
         mut request: Request<'_>,

@@ -107,7 +107,7 @@ impl Client {
         self.record(Event::Get { name, version });
     }
 
-    fn denied(&self, request: &str, name: &str, Error { message: why, .. }: &Error) {
+    pub(super) fn denied(&self, request: &str, name: &str, Error { message: why, .. }: &Error) {
         // A path may be refused before its length is checked, and must not fill the trail.
         let name = &name[..name.floor_char_boundary(MAX_PATH_BYTES)];
         self.record(Event::Denied { request, why, name });

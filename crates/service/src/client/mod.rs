@@ -15,6 +15,7 @@ mod release;
 mod request;
 mod slow;
 mod stamps;
+mod tokens;
 mod warm;
 mod watch;
 mod writes;

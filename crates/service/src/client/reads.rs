@@ -185,7 +185,7 @@ impl Client {
         Ok(match query {
             Query::Use(uses) => Found::Used(self.use_keys(uses, height, call, ticket).await?),
             Query::Timeline(period) => Found::Timeline(self.timeline(period, call).await?),
-            _ => self.query(query, 1, call).await?,
+            _ => self.query(query, 1, call, ticket).await?,
         })
     }
 
@@ -195,9 +195,10 @@ impl Client {
         query: &Query,
         reads: usize,
         call: Call,
+        ticket: Option<&Ticket>,
     ) -> Result<Found, Error> {
         let source = self
-            .source(reads, || Lookup::Query(query.clone()), call, None)
+            .source(reads, || Lookup::Query(query.clone()), call, ticket)
             .await?;
         turns::pause().await;
         // Its size is not known yet, and no time is spent on an answer that may have no room.

@@ -42,7 +42,10 @@ impl Client {
         let kind = match change {
             KeyChange::Create(kind) => kind,
             // It is part of a write, so it costs no read. Any right over a key allows it.
-            KeyChange::Rotate => match self.query(&Query::KeyState(name.into()), 0, call).await {
+            KeyChange::Rotate => match self
+                .query(&Query::KeyState(name.into()), 0, call, None)
+                .await
+            {
                 Ok(Found::Key(info)) => info.state.kind,
                 Err(error) if error.code != Code::NotFound => return Err(error),
                 // This may be the repeat of a write that was done.

@@ -592,6 +592,8 @@ pub(super) fn describe(
         }
         Event::PetitionRefused { from, why } => refused("login", from, why),
         Event::CertificateRefused { from, why } => refused("connect", from, why),
+        Event::TokenRefused { from, why } => refused("vault", from, why),
+        Event::LoggedOut => ("logout", None, None, Value::Null),
     };
     let mut line = json!({
         "time": timestamp(record.time_ms),

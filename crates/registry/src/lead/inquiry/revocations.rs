@@ -46,8 +46,12 @@ impl Review<'_> {
             // † If none of its admins stays, they may have been former admins on old disks, who must not silence
             // a witness. So their revocations of servers wait until the head is picked.
             let policy = Arc::make_mut(&mut rival.policy);
-            (policy.standings.edit())
-                .retain(|it, _| matches!(it, Subject::App(_) | Subject::ClientCa(_)));
+            (policy.standings.edit()).retain(|it, _| {
+                matches!(
+                    it,
+                    Subject::App(_) | Subject::ClientCa(_) | Subject::VaultPort
+                )
+            });
             policy.admins = view.policy.admins.clone();
             keep_foreign_revocations(&mut view, &rival);
         }

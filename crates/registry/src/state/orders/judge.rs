@@ -200,6 +200,8 @@ impl Planner<'_> {
             Action::RemoveWithLoss(nodes) => self.remove(nodes, true),
             Action::ExcuseAbsent(stands) => self.excuse_absent(*stands),
             Action::CancelRemoval => self.cancel_removal(),
+            Action::OpenVaultPort(terms) => self.open_vault_port(terms),
+            Action::CloseVaultPort => self.close_vault_port(),
             Action::RaiseFormat(format) => self.raise_format(*format),
             Action::SetTime(time) => self.set_time(*time),
             Action::Rotate => self.rotate(),

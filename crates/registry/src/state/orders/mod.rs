@@ -23,6 +23,7 @@ mod signed;
 mod steps;
 #[cfg(test)]
 mod tests;
+mod vault;
 
 pub use rehearsal::Rehearsal;
 pub(crate) use servers::check_nodes;

@@ -94,7 +94,10 @@ impl Planner<'_> {
                         }
                         steps.extend(self.restore_ca(hash)?)
                     }
-                    Subject::Node(_) | Subject::Issuer(_) | Subject::Release(_) => {}
+                    Subject::Node(_)
+                    | Subject::Issuer(_)
+                    | Subject::Release(_)
+                    | Subject::VaultPort => {}
                 }
                 check(policy.is_revoked(&subject))?;
                 let banned =
@@ -295,7 +298,7 @@ impl Planner<'_> {
             Subject::Node(node) => (List::Nodes, slots.any(|slot| slot.node == *node)),
             Subject::Issuer(key) => (List::Issuers, slots.any(|slot| slot.issuer == Some(*key))),
             Subject::Release(hash) => (List::Releases, policy.releases.contains_key(hash)),
-            Subject::App(_) | Subject::ClientCa(_) => return Ok(()),
+            Subject::App(_) | Subject::ClientCa(_) | Subject::VaultPort => return Ok(()),
         };
         if is_known || policy.is_revoked(subject) {
             return Ok(());
@@ -326,5 +329,6 @@ fn is_cut_off(policy: &Policy, subject: &Subject) -> bool {
         Subject::Issuer(key) => policy.revoked_issuers.contains(key),
         Subject::Release(hash) => policy.releases.get(hash) == Some(&ReleaseState::Revoked),
         Subject::ClientCa(hash) => policy.revoked_cas.contains_key(hash),
+        Subject::VaultPort => policy.is_revoked(subject),
     }
 }

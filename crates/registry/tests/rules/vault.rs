@@ -1,0 +1,82 @@
+//! Opening and closing Vault's port, and the list of ended tokens.
+
+use std::sync::Arc;
+
+use kedge_core::{
+    ended::Ending, format::Format, ids::AppId, mounts::Mounts, policy::VaultTerms, view::View,
+};
+use kedge_registry::admin::{Action, CHANGED_SINCE};
+
+use crate::{
+    proposals::{propose, refusal},
+    world::World,
+};
+
+fn open(lifetime_s: u32) -> Action {
+    let mounts = Mounts::new(Vec::new()).unwrap();
+    Action::OpenVaultPort(VaultTerms { lifetime_s, mounts })
+}
+
+#[test]
+fn the_port_opens_only_after_the_raise_and_only_for_short_tokens() {
+    let mut world = World::at_format(3, Format::OLDEST).with_members(3);
+    world.must_refuse(open(900), "needs format 7");
+    world.must_refuse(Action::CloseVaultPort, "needs format 7");
+    world.must(Action::RaiseFormat(Format::NEWEST));
+    world.must_refuse(open(3601), "an hour at most");
+    assert_eq!(world.view().token_series(), None);
+    world.must(open(900));
+    let first = world.view().token_series();
+    world.must(open(60));
+    assert!(first.is_some() && world.view().token_series() == first);
+    assert!(!open(60).needs_one_admin() && Action::CloseVaultPort.needs_one_admin());
+}
+
+#[test]
+fn many_ended_tokens_make_few_epochs_and_leave_the_view_when_they_expire() {
+    let mut world = World::at_format(3, Format::NEWEST).with_members(3);
+    world.must(open(60));
+    let (before, minute) = (world.view(), world.status().stamp.time_ms / 60_000 + 1);
+    let tokens = Vec::from_iter((0..100u64).map(|number| Ending {
+        series: before.token_series().unwrap(),
+        minute,
+        app: AppId::default(),
+        id: number.to_be_bytes(),
+    }));
+    for (number, token) in tokens.iter().enumerate() {
+        world.process(number % 3).unwrap().end_token(*token);
+        world.run(10);
+    }
+    world.run(500);
+    let view = world.view();
+    assert_eq!(view.ended_tokens.count(), 100);
+    assert!(view.epoch <= before.epoch + 6 && view.policy_epoch == before.policy_epoch);
+    world.run(125_000);
+    let ended = &world.view().ended_tokens;
+    assert!(ended.count() == 0 && tokens.iter().all(|it| ended.has(it)));
+}
+
+#[test]
+fn closing_the_port_ends_the_proposals_to_open_it() {
+    let mut world = World::serving(3);
+    let stale = propose(&mut world, open(900));
+    world.must(Action::CloseVaultPort);
+    assert_eq!(refusal(&mut world, &stale).unwrap(), CHANGED_SINCE);
+}
+
+#[test]
+fn neither_a_recovery_nor_a_restore_opens_the_port_again_or_keeps_a_token() {
+    let mut world = World::serving(3);
+    world.must(open(900));
+    let opened = View::clone(&world.view());
+    world.must(Action::CloseVaultPort);
+    let (mut recovered, mut restored) = (opened.clone(), opened.clone());
+    recovered.keep_revocations(&world.view());
+    Arc::make_mut(&mut restored.policy).cut_off_as(&world.view().policy, Default::default());
+    assert_eq!([recovered, restored].map(|it| it.token_series()), [None; 2]);
+    let next_era = View {
+        era: opened.era + 1,
+        ..opened.clone()
+    };
+    assert_ne!(next_era.token_series(), opened.token_series());
+}
