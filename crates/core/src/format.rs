@@ -205,7 +205,17 @@ pub(crate) fn write_around<T: Serialize + ?Sized>(
     lent: &[u8],
     buffer: &mut Vec<u8>,
 ) -> Option<usize> {
-    let (start, mut format) = (buffer.len(), Format::V1);
+    write_from(Format::V1, value, lent, buffer)
+}
+
+/// Like [`write_around`], in this format or a newer one.
+pub(crate) fn write_from<T: Serialize + ?Sized>(
+    mut format: Format,
+    value: &T,
+    lent: &[u8],
+    buffer: &mut Vec<u8>,
+) -> Option<usize> {
+    let start = buffer.len();
     loop {
         buffer.push(0);
         let gap = None;

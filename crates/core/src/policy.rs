@@ -13,6 +13,7 @@ mod roles;
 mod shared;
 mod sight;
 mod standing;
+mod tables;
 mod twins;
 
 use std::{
@@ -33,6 +34,7 @@ use serde::{Deserialize, Serialize};
 pub use shared::{Shared, digest};
 pub use sight::Sight;
 pub use standing::{Standing, Subject};
+pub use tables::Tables;
 
 use crate::{
     audit::Verb,
@@ -66,7 +68,7 @@ pub struct Policy {
     #[serde(with = "since_2")]
     pub revoked_cas: BTreeMap<Hash, Arc<ClientCa>>,
     #[serde(with = "since_2")]
-    pub revoked_clients: BTreeMap<Scope, RevokedClients>,
+    pub revoked_clients: Tables,
     /// The last word on all that was ever revoked. The fields above follow it.
     #[serde(with = "since_2")]
     pub standings: Shared<BTreeMap<Subject, Standing>>,
@@ -350,7 +352,7 @@ impl Policy {
             client_cas: BTreeMap::new(),
             apps: Apps::default(),
             revoked_cas: BTreeMap::new(),
-            revoked_clients: BTreeMap::new(),
+            revoked_clients: Tables::default(),
             standings: Shared::default(),
             custody: Shared::default(),
             generations: Shared::default(),
@@ -445,13 +447,35 @@ impl Policy {
 
     /// What the revoked clients add to a whole view.
     pub fn revoked_client_bytes(&self) -> usize {
-        16 * (self.revoked_clients.values().map(RevokedClients::count)).sum::<usize>()
+        16 * self.revoked_clients.clients()
+    }
+
+    /// Trusted, and then revoked.
+    pub fn all_cas(&self) -> impl Iterator<Item = &Arc<ClientCa>> {
+        self.client_cas.values().chain(self.revoked_cas.values())
+    }
+
+    /// No more than it adds to a whole view, and most of that if it is large.
+    pub fn least_bytes(&self) -> usize {
+        let mappings: usize = self.all_cas().map(|it| it.uris.mappings().bytes()).sum();
+        let custody = &self.custody;
+        self.revoked_client_bytes()
+            + self.apps.rights_bytes()
+            + 20 * (self.apps.len() + self.revoked_clients.len())
+            + 32 * (custody.delegates.len() + custody.dismissed.len())
+            + 8 * self.standings.len()
+            + mappings
+    }
+
+    pub fn index(&self) {
+        self.revoked_clients.index();
+        (self.client_cas.values()).for_each(|it| it.uris.mappings().index());
     }
 
     /// Without the revoked clients' ids, which may be millions. It is fit only to be shown.
     pub fn outline(&self) -> Self {
         let mut outline = self.clone();
-        (outline.revoked_clients.values_mut()).for_each(RevokedClients::outline);
+        (outline.revoked_clients.edit_all()).for_each(|(_, table)| table.outline());
         outline
     }
 
@@ -494,14 +518,14 @@ impl Policy {
             }
             PolicyChange::Standing(subject, standing) => self.pronounce(subject, standing),
             PolicyChange::Clients(scope, ids, at, expiry, logged) => {
-                let revoked = self.revoked_clients.entry(scope).or_default();
+                let revoked = self.revoked_clients.edit(scope);
                 match expiry {
                     Some(expiry) => revoked.revoke(&ids, at, expiry, logged),
                     None => revoked.restore(&ids, at),
                 }
             }
             PolicyChange::Lapse(by) => {
-                let tables = self.revoked_clients.values_mut();
+                let tables = self.revoked_clients.edit_all().map(|it| it.1);
                 (tables.filter(|it| it.has_lapses(by))).for_each(|it| it.lapse(by));
             }
             PolicyChange::Fate(name, fate) => {

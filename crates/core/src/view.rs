@@ -35,6 +35,7 @@ pub struct View {
     pub era: u32,
     /// Rises with each batch of changes, and never falls, not even across eras.
     pub epoch: u64,
+    #[serde(serialize_with = "crate::wire::lendable")]
     pub policy: Arc<Policy>,
     pub slots: BTreeMap<Seat, Arc<Slot>>,
     pub secret: SecretState,
@@ -149,9 +150,44 @@ pub enum ViewUpdate {
     /// One batch for each epoch after `after`.
     Changes {
         after: u64,
+        #[serde(serialize_with = "crate::wire::lendable")]
         batches: Vec<Arc<Vec<Change>>>,
         seal: Signed<ViewSeal>,
     },
+}
+
+impl ViewUpdate {
+    pub fn seal(&self) -> &Signed<ViewSeal> {
+        match self {
+            Self::Whole(SignedView { seal, .. }) | Self::Changes { seal, .. } => seal,
+        }
+    }
+
+    /// Whether it has the policy or changes it. Work on it can then grow with the policy.
+    pub fn has_policy(&self) -> bool {
+        let Self::Changes { batches, .. } = self else {
+            return true;
+        };
+        (batches.iter().flat_map(|it| it.iter())).any(|it| matches!(it, Change::Policy(_)))
+    }
+
+    /// `None` if it follows a later view than this. The seal is not checked.
+    pub fn applied_to(self, view: &View) -> Option<SignedView> {
+        match self {
+            Self::Whole(signed) => Some(signed),
+            Self::Changes {
+                after,
+                batches,
+                seal,
+            } => {
+                let had = usize::try_from(view.epoch.checked_sub(after)?).ok()?;
+                let mut view = view.clone();
+                (batches.iter().skip(had)).for_each(|batch| view.advance(batch));
+                let view = Arc::new(view);
+                Some(SignedView { view, seal })
+            }
+        }
+    }
 }
 
 /// Who has stored a block, by their seats in the view of `epoch`.
@@ -256,12 +292,7 @@ impl View {
     /// Makes one change of a batch, and leaves the epoch to the caller.
     pub fn apply(&mut self, change: Change) {
         match change {
-            Change::Policy(change) => {
-                Arc::make_mut(&mut self.policy).apply(change);
-                if self.format >= Format::V5 {
-                    self.policy_epoch = self.epoch + 1;
-                }
-            }
+            Change::Policy(change) => self.edit_policy().apply(change),
             Change::Slot(seat, slot) => drop(self.slots.insert(seat, slot)),
             Change::Vacate(seat) => self.vacate(seat),
             Change::Secret(secret) => self.secret = secret,
@@ -269,6 +300,14 @@ impl View {
             Change::Format(format) => self.raise(format),
             Change::EndTokens(endings) => self.ended_tokens.apply(&endings),
         }
+    }
+
+    /// For a change in the next epoch.
+    pub fn edit_policy(&mut self) -> &mut Policy {
+        if self.format >= Format::V5 {
+            self.policy_epoch = self.epoch + 1;
+        }
+        Arc::make_mut(&mut self.policy)
     }
 
     fn vacate(&mut self, seat: Seat) {
@@ -291,6 +330,12 @@ impl View {
                 format => policy::digest(format, "kedge view", self),
             },
         }
+    }
+
+    /// Makes the digests and indexes now that their first use would, for a thread that no request waits for.
+    pub fn index(&self) {
+        self.seal();
+        self.policy.index();
     }
 
     /// Adds all that `other` has revoked, unless it was restored since.

@@ -3,10 +3,10 @@
 //! Postcard names nothing, so an enum may only gain variants at its end, and a struct only fields
 //! that are marked as [`format`](mod@format) describes.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::format::{self, Format};
 
@@ -44,6 +44,39 @@ pub fn encode_without<T: Serialize + ?Sized>(value: &T, lent: &[u8], buffer: &mu
     format::write_around(value, lent, buffer);
 }
 
+/// The same bytes as [`encode`], for a value with one [`lendable`] field that many values have. That is the
+/// middle part, and `field` returns its [`encode_from`].
+pub fn encode_lending<T: Serialize>(value: &T, field: impl FnOnce(Format) -> Bytes) -> [Bytes; 3] {
+    let write = |least| {
+        let mut buffer = Vec::with_capacity(256);
+        IS_LENDING.set(true);
+        let gap = format::write_from(least, value, &STAND_IN, &mut buffer);
+        IS_LENDING.set(false);
+        (Bytes::from(buffer), gap.expect("it has a lendable field"))
+    };
+    let middle = field(Format(write(Format::BASE).0[0]));
+    let (rest, gap) = write(Format(middle[0]));
+    // The stand-in has left its length.
+    [rest.slice(..gap - 1), middle.slice(1..), rest.slice(gap..)]
+}
+
+/// In the oldest format that holds it and is no older than `least`.
+pub fn encode_from<T: Serialize + ?Sized>(least: Format, value: &T) -> Vec<u8> {
+    let mut buffer = Vec::new();
+    format::write_from(least, value, &[], &mut buffer);
+    buffer
+}
+
+/// For `#[serde(serialize_with)]`, on a field that [`encode_lending`] takes from elsewhere.
+pub fn lendable<T: Serialize, S: Serializer>(field: &T, serializer: S) -> Result<S::Ok, S::Error> {
+    match IS_LENDING.get() {
+        true => serializer.serialize_bytes(&STAND_IN),
+        false => field.serialize(serializer),
+    }
+}
+
+static STAND_IN: [u8; 8] = [0; 8];
+
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     match decode_prefix(bytes)? {
         (value, []) => Ok(value),
@@ -54,6 +87,7 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
 thread_local! {
     /// Serde hands a field no context, so what [`decode_sharing`] reads is kept for the length of the call.
     static SOURCE: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
+    static IS_LENDING: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Blocks and writes' values are then not copied, and so keep all of `bytes` in memory.

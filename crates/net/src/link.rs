@@ -74,7 +74,8 @@ struct Queue {
     bytes: usize,
     ping: bool,
     pong: bool,
-    has_second_writer: bool,
+    /// From how many bytes on, if it has one.
+    second_writer: Option<usize>,
 }
 
 impl Link {
@@ -99,7 +100,7 @@ impl Link {
     pub(crate) fn discard_queue(&self) {
         let mut queue = self.queue.lock();
         *queue = Queue {
-            has_second_writer: queue.has_second_writer,
+            second_writer: queue.second_writer,
             ..Queue::default()
         };
     }
@@ -154,10 +155,10 @@ impl Link {
             writer,
         )));
         let second_writer = async {
-            let Some(senders) = shared.senders.get() else {
+            let Some((senders, least)) = shared.senders.get() else {
                 return std::future::pending().await;
             };
-            self.queue.lock().has_second_writer = true;
+            self.queue.lock().second_writer = Some(MUCH_BYTES.max(*least));
             let (link, writer, shared) = (self.clone(), writer.clone(), shared.clone());
             let write = async move { link.write_frames(&link.queued_much, &writer, &shared).await };
             AbortOnDropHandle::new(senders.spawn(write)).await?
@@ -214,7 +215,9 @@ impl Link {
             let header = frame::read_header(&mut reading.reader).await?;
             self.heard(HEADER_BYTES, &mut reading.unreported, shared);
             match (header, shared.senders.get()) {
-                (Frame::Message(length @ MUCH_READ_BYTES..), Some(senders)) => {
+                (Frame::Message(length), Some((senders, least)))
+                    if length >= MUCH_READ_BYTES.max(*least) =>
+                {
                     let read = async move { reading.message(length).await.map(|()| reading) };
                     reading = AbortOnDropHandle::new(senders.spawn(read)).await??;
                 }
@@ -325,7 +328,7 @@ impl<R: AsyncRead + Unpin, I: Inbox> Reading<R, I> {
 
 impl Queue {
     fn has_much(&self) -> bool {
-        self.has_second_writer && self.bytes >= MUCH_BYTES
+        self.second_writer.is_some_and(|much| self.bytes >= much)
     }
 
     fn is_empty(&self) -> bool {

@@ -115,7 +115,12 @@ impl Network {
 
     /// Links that come up from now on send and read their large messages on `senders`.
     pub fn with_senders(self, senders: Handle) -> Self {
-        self.shared.senders.get_or_init(|| senders);
+        self.with_senders_from(0, senders)
+    }
+
+    /// The same, for a server whose usual messages should not wait behind the largest. Smaller ones than this stay.
+    pub fn with_senders_from(self, bytes: usize, senders: Handle) -> Self {
+        self.shared.senders.get_or_init(|| (senders, bytes));
         self
     }
 
@@ -131,6 +136,10 @@ impl Network {
     /// Sends to exactly this process, if a link to it is open.
     pub fn reply(&self, to: IncarnationId, message: Bytes) {
         self.reply_on(Lane::Fast, to, message);
+    }
+
+    pub fn reply_parts(&self, to: IncarnationId, message: Parts) {
+        self.send_on(Route::Process(to, Lane::Fast), None, message);
     }
 
     pub fn reply_on(&self, lane: Lane, to: IncarnationId, message: Bytes) {

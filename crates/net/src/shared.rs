@@ -17,7 +17,8 @@ use crate::{Peer, Role, strangers::Strangers};
 pub(crate) struct Shared {
     pub(crate) known: Mutex<HashSet<IncarnationId>>,
     pub(crate) strangers: Strangers,
-    pub(crate) senders: OnceLock<Handle>,
+    /// With the least bytes that go to them.
+    pub(crate) senders: OnceLock<(Handle, usize)>,
     pub(crate) sent: AtomicU64,
     pub(crate) received: AtomicU64,
     pub(crate) dropped: AtomicU64,

@@ -47,6 +47,8 @@ pub(crate) struct Knowledge {
     file: KeptFile<SignedView>,
     /// A newer one, which waits for an anchor that bears it out.
     unkept: Option<SignedView>,
+    /// A view of this node, and what another thread has made of it by the next update.
+    pub prepared: Option<(Arc<View>, SignedView)>,
     /// How far an earlier boot noted that the log went, until a confirm has found the registry not behind that.
     noted: Option<KeptFile<Noted>>,
     /// Whether it has, and that note tells of all that the log does.
@@ -137,6 +139,7 @@ impl Knowledge {
             file,
             genesis,
             unkept: None,
+            prepared: None,
             noted: Some(noted),
             is_last_mark_confirmed: false,
             served: None,
@@ -429,25 +432,9 @@ impl Knowledge {
         cx: &Context,
     ) -> Option<Arc<View>> {
         let is_whole = matches!(update, ViewUpdate::Whole(_));
-        let signed = match update {
-            ViewUpdate::Whole(signed) => signed,
-            ViewUpdate::Changes {
-                after,
-                batches,
-                seal,
-            } => {
-                let mut view = (*cx.view).clone();
-                let had = usize::try_from(view.epoch.checked_sub(after)?).ok()?;
-                batches
-                    .iter()
-                    .skip(had)
-                    .for_each(|batch| view.advance(batch));
-                SignedView {
-                    view: Arc::new(view),
-                    seal,
-                }
-            }
-        };
+        let prepared = (self.prepared.take())
+            .filter(|(base, next)| Arc::ptr_eq(base, &cx.view) && next.seal == *update.seal());
+        let signed = prepared.map_or_else(|| update.applied_to(&cx.view), |it| Some(it.1))?;
         if signed.view.epoch <= cx.view.epoch {
             return None;
         }

@@ -26,7 +26,7 @@ use kedge_core::{
 pub(crate) use shelf::Shelf;
 
 use crate::{
-    Clock, Output, Registry,
+    Clock, Output, Registry, SlowAnswer, SlowReply,
     admin::{
         Action, Answer, Call, Delegates, FOR_NOW, Footing, Loss, NO_ADMIN, NOT_IN_OFFICE,
         NOT_TAKEN_UP, OVERTAKEN, Order, Receipts, Recover, Reply, Request, Rosters, Session, Trail,
@@ -329,39 +329,65 @@ impl Registry {
         }
         for mut call in std::mem::take(&mut self.desk.calls) {
             match self.answer(&mut call) {
-                Some(answer) => self.reply(call.from, call.id, answer),
+                Some(reply) => self.outputs.push_back(reply),
                 None => self.desk.calls.push(call),
             }
         }
     }
 
-    fn answer(&mut self, call: &mut OpenCall) -> Option<Answer> {
+    fn answer(&mut self, call: &mut OpenCall) -> Option<Output> {
+        let (to, id) = (call.from, call.id);
+        let now = |answer| Output::ToAdmin(to, Reply { id, answer });
+        let slowly = |answer| Output::SlowlyToAdmin(to, SlowReply { id, answer });
         let is_confirmed = self.rounds.has_finished(call.round);
         let is_late = self.now() >= call.until;
         // A replica that was held back has taken the call by an old state.
         if is_confirmed && !self.is_still_entitled(call) {
-            return Some(Answer::Refused(NO_ADMIN.into()));
+            return Some(now(Answer::Refused(NO_ADMIN.into())));
         }
         if is_confirmed && self.acts_before_office(call) {
-            return Some(Answer::Refused(NOT_IN_OFFICE.into()));
+            return Some(now(Answer::Refused(NOT_IN_OFFICE.into())));
         }
-        match &mut call.wish {
-            Wish::Status { is_whole } if is_confirmed || is_late => {
-                let mut status = self.status_as(is_confirmed);
-                if !*is_whole {
-                    Arc::make_mut(&mut status.view).policy = Arc::new(status.view.policy.outline());
-                }
-                status.receipts = self.receipts();
-                // A profile learns of `admin set` only from the registry, and needs it to sign a recovery.
-                let remembered = &self.desk.remembered;
-                if remembered.len() > status.view.policy.successions.len()
-                    && self.is_heir(&call.session.admin, remembered)
-                {
-                    status.forgotten_successions.clone_from(remembered);
-                    status.receipts.include(&self.desk.receipts);
-                }
-                Some(Answer::Status(Box::new(status)))
+        match &call.wish {
+            Wish::Status { is_whole } if is_confirmed || is_late => Some(slowly(self.status_for(
+                &call.session,
+                *is_whole,
+                is_confirmed,
+            ))),
+            Wish::Foresee(action) if is_confirmed => {
+                let preview = self.foresee(action);
+                Some(slowly(Box::new(|| Answer::Foreseen(preview()))))
             }
+            _ => self.answer_at_once(call, is_confirmed, is_late).map(now),
+        }
+    }
+
+    fn status_for(&self, session: &Session, is_whole: bool, is_confirmed: bool) -> SlowAnswer {
+        let mut status = Box::new(self.status_as(is_confirmed));
+        status.receipts = self.receipts();
+        // A profile learns of `admin set` only from the registry, and needs it to sign a recovery.
+        let remembered = &self.desk.remembered;
+        if remembered.len() > status.view.policy.successions.len()
+            && self.is_heir(&session.admin, remembered)
+        {
+            status.forgotten_successions.clone_from(remembered);
+            status.receipts.include(&self.desk.receipts);
+        }
+        Box::new(move || {
+            if !is_whole {
+                Arc::make_mut(&mut status.view).policy = Arc::new(status.view.policy.outline());
+            }
+            Answer::Status(status)
+        })
+    }
+
+    fn answer_at_once(
+        &mut self,
+        call: &mut OpenCall,
+        is_confirmed: bool,
+        is_late: bool,
+    ) -> Option<Answer> {
+        match &mut call.wish {
             Wish::Root(platform) if is_confirmed && !is_late => self.root_for(platform),
             Wish::Root(platform) if is_late && let Some(root) = self.first_root_for(platform) => {
                 Some(root)
@@ -377,7 +403,6 @@ impl Registry {
             Wish::Stands(footing) if is_confirmed => {
                 Some(Answer::Barred(self.state().check_footing(footing).err()))
             }
-            Wish::Foresee(action) if is_confirmed => Some(Answer::Foreseen(self.foresee(action))),
             // Or the records under that root would pass for damaged.
             Wish::Audit(_) if is_confirmed && self.awaits_root() => {
                 is_late.then(|| Answer::Pending(later_roots::AWAITS_ROOT.into()))

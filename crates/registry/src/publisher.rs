@@ -12,6 +12,9 @@ use kedge_core::{
 
 use crate::state::State;
 
+/// A larger view's size is only estimated, since encoding it would hold up quorum checks.
+const COUNTED_BYTES: usize = 64 << 10;
+
 pub(crate) struct Publisher {
     key: SigningKey,
     cluster: ClusterId,
@@ -66,7 +69,11 @@ impl Publisher {
             None => {
                 let view = self.view.clone();
                 let whole = ViewUpdate::Whole(SignedView { view, seal });
-                let bytes = *self.view_bytes.get_or_init(|| wire::encode(&whole).len());
+                let count = || match self.view.policy.least_bytes() {
+                    ..COUNTED_BYTES => wire::encode(&whole).len(),
+                    least => least,
+                };
+                let bytes = *self.view_bytes.get_or_init(count);
                 (whole, bytes)
             }
         })

@@ -57,13 +57,18 @@ impl Registry {
     }
 
     /// What the action would do now. The log alone does not know which servers would hold up a raise.
-    pub(crate) fn foresee(&self, action: &Action) -> Outlook {
-        let mut outlook = self.state().preview(action.clone());
+    pub(crate) fn foresee(&self, action: &Action) -> impl FnOnce() -> Outlook + Send + use<> {
+        let mut obstacle = None;
         if let Action::RaiseFormat(format) = *action {
             // † The command asks the nodes a question that older ones can't read, unless this says no.
-            outlook.refusal = outlook.refusal.or_else(|| self.readers_of(format).err());
+            obstacle = self.readers_of(format).err();
         }
-        outlook
+        let (state, action) = (self.state().clone(), action.clone());
+        move || {
+            let mut outlook = state.preview(action);
+            outlook.refusal = outlook.refusal.or(obstacle);
+            outlook
+        }
     }
 
     /// The releases that read the format, if every server runs one.

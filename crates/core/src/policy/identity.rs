@@ -132,11 +132,8 @@ impl Policy {
         };
         // Those are asked at each request, which can tell the client why.
         let own = [Scope::App(caller.app.id()), Scope::Uris];
-        let mut barring = self
-            .revoked_clients
-            .iter()
-            .filter(|it| it.1.contains(serial));
-        barring.clone().next().is_some() && barring.all(|it| !own.contains(it.0))
+        let mut own = own.iter().filter_map(|it| self.revoked_clients.get(it));
+        !own.any(|it| it.contains(serial)) && self.revoked_clients.has_client(serial)
     }
 
     /// The cluster's own client CAs that are trusted, and older than its newest root.

@@ -53,7 +53,7 @@ impl Policy {
                 Standing { at, revoked: true },
             ));
         }
-        for (&scope, theirs) in &later.revoked_clients {
+        for (&scope, theirs) in later.revoked_clients.iter() {
             let ids = theirs.outlasting(self.revoked_clients.get(&scope));
             if !ids.is_empty() {
                 taken.push(format!("{} of {}", ids.len(), later.clients_in(scope)));
@@ -65,7 +65,7 @@ impl Policy {
                     None,
                 ));
             }
-            if (self.revoked_clients.entry(scope).or_default()).take_lapses(theirs) {
+            if self.revoked_clients.edit(scope).take_lapses(theirs) {
                 taken.push(format!("the pruned ones of {}", later.clients_in(scope)));
             }
         }

@@ -91,6 +91,19 @@ impl Mappings {
         own.cloned().collect()
     }
 
+    /// Of their patterns and names.
+    pub fn bytes(&self) -> usize {
+        let names = |it: &UriMapping| {
+            let names = it.app.iter().chain(&it.role);
+            names.map(|it| it.as_str().len()).sum::<usize>()
+        };
+        self.iter().map(|it| it.pattern.len() + names(it)).sum()
+    }
+
+    pub(super) fn index(&self) {
+        self.by_pattern();
+    }
+
     /// Their places, in order.
     fn with_pattern(&self, pattern: &str) -> &[u32] {
         equal_range(self.by_pattern(), pattern, |at| self.pattern(at))

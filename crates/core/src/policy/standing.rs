@@ -3,7 +3,10 @@
 //! Of two views, the later word on a subject wins. Epochs can't say which is later, since a
 //! registry that was rolled back counts them again, so each word carries its cluster time.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -95,10 +98,10 @@ impl Policy {
             }
         }
         let destroyed = self.apps.values().filter(|app| app.fate == Fate::Destroyed);
-        let destroyed: Vec<_> = destroyed.map(|app| Scope::App(app.id)).collect();
-        for (scope, theirs) in &other.revoked_clients {
+        let destroyed: BTreeSet<_> = destroyed.map(|app| Scope::App(app.id)).collect();
+        for (scope, theirs) in other.revoked_clients.iter() {
             if !destroyed.contains(scope) {
-                self.revoked_clients.entry(*scope).or_default().keep(theirs);
+                self.revoked_clients.edit(*scope).keep(theirs);
             }
         }
     }
@@ -106,7 +109,7 @@ impl Policy {
     /// Makes its revoked clients outlast a merge into another history. One moment stands for all of an
     /// app's restorations there, and says nothing of a revocation that it never had.
     pub fn outdate_restorations(&mut self, rival: &Self) {
-        for (scope, own) in &mut self.revoked_clients {
+        for (scope, own) in self.revoked_clients.edit_all() {
             if let Some(theirs) = rival.revoked_clients.get(scope) {
                 own.outdate(theirs);
             }

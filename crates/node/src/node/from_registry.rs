@@ -12,7 +12,7 @@ use kedge_core::{
     log::Header,
     session::{Confirmed, Fenced, Stamp, ToNode, ToRegistry},
     status::Refusal,
-    view::{View, ViewUpdate},
+    view::{SignedView, View, ViewUpdate},
 };
 
 use super::{Node, reaching::Reaching, role::Role};
@@ -47,6 +47,15 @@ impl Node {
         let known = self.known();
         self.rounds
             .start(epoch, nonces, report, known, &self.replicas, &mut self.cx);
+    }
+
+    pub fn view(&self) -> &Arc<View> {
+        &self.cx.view
+    }
+
+    /// Saves the work of applying the next update to `base`. The result is checked like any other.
+    pub fn take_prepared(&mut self, base: Arc<View>, next: SignedView) {
+        self.knowledge.prepared = Some((base, next));
     }
 
     fn known(&self) -> Known {

@@ -28,7 +28,7 @@ use crate::admin::{Action, When};
 /// Old disks are seldom more changes of sequencer behind.
 const MAX_TERM_ENDS: usize = 256;
 
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Descent {
     /// The one that the present branch belongs to.
     pub(super) group: Option<u64>,

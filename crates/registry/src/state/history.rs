@@ -8,7 +8,7 @@ use kedge_core::{view::Change, wire};
 const MAX_BATCHES: usize = 16_384;
 const MAX_BYTES: usize = 16 << 20;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct History {
     /// Newest last, each with the bytes of all before it.
     batches: VecDeque<(usize, Arc<Vec<Change>>)>,

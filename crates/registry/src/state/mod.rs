@@ -65,7 +65,7 @@ pub(crate) use words::keep_foreign_revocations;
 
 use crate::{admin::ActionRecord, candidate::Candidate};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct State {
     pub view: Arc<View>,
     pub term: u64,
@@ -139,7 +139,7 @@ pub(crate) struct State {
     #[serde(skip)]
     pub history: History,
     #[serde(skip)]
-    rehearsal: RefCell<Option<Arc<Rehearsal>>>,
+    expected: RefCell<Vec<orders::Expected>>,
     /// What the command in hand has changed so far.
     #[serde(skip)]
     batch: Vec<Change>,
@@ -259,7 +259,7 @@ impl State {
             is_migrated: false,
             record_index: RecordIndex::new(),
             history: History::default(),
-            rehearsal: RefCell::default(),
+            expected: RefCell::default(),
             batch: Vec::new(),
         }
     }

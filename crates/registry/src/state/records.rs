@@ -3,7 +3,10 @@
 //! None is forgotten. The chain is cut into *volumes*, which each replica keeps as
 //! [files](crate::desk). The state holds the newest few, and only the hashes of the rest.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use kedge_core::{ids::Hash, wire};
 use serde::{Deserialize, Serialize};
@@ -18,7 +21,7 @@ const VOLUME_BYTES: usize = 192 << 10;
 /// Seconds' worth in a storm of revocations, so that a repeated call finds its record.
 const VOLUMES_AT_HAND: usize = 4;
 
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Volumes {
     pub closed: Vec<Volume>,
     /// How many of them have left the state.
@@ -29,7 +32,7 @@ pub(crate) struct Volumes {
     weighty: VecDeque<ActionRecord>,
     /// A record has room for one topic. For those that orders have set together, this has the last such record's number.
     #[serde(with = "kedge_core::format::since_5")]
-    set_together: BTreeMap<[u8; 8], u64>,
+    set_together: Arc<BTreeMap<[u8; 8], u64>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -99,7 +102,7 @@ impl State {
             return;
         }
         let (oldest, number) = (self.oldest_fresh(), self.action_count() + 1);
-        let noted = &mut self.volumes.set_together;
+        let noted = Arc::make_mut(&mut self.volumes.set_together);
         noted.retain(|_, set_by| *set_by > oldest);
         noted.extend(topics.iter().map(|it| (it.truncated(), number)));
     }

@@ -2,10 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kedge_core::{
-    ids::PublicKey,
-    policy::{Policy, RevokedClients},
-};
+use kedge_core::{ids::PublicKey, policy::Policy};
 use serde::{Deserialize, Serialize};
 
 use super::{State, orders::require};
@@ -26,7 +23,7 @@ impl List {
 
     pub fn count(self, policy: &Policy) -> usize {
         match self {
-            Self::Clients => (policy.revoked_clients.values().map(RevokedClients::count)).sum(),
+            Self::Clients => policy.revoked_clients.clients(),
             Self::Nodes => policy.banned_platforms.len(),
             Self::Issuers => policy.revoked_issuers.len(),
             Self::Releases => policy.releases.len(),

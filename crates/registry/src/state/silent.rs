@@ -14,7 +14,7 @@ use super::State;
 use crate::candidate::{Candidate, MAX_SLOTS};
 
 /// A member that lost its slot for its silence. It may join on the papers that it has, as it could have rebooted.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Dropped {
     pub node: NodeId,
     pub issuer: Option<PublicKey>,

@@ -15,7 +15,7 @@ use super::{State, orders::enough};
 use crate::candidate::Lineage;
 
 /// What one order revoked or restored, while the registry could not know that its admins were the present ones.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Word {
     /// The start of its hash, once it has its record.
     order: Option<u64>,
@@ -39,8 +39,8 @@ pub(crate) fn keep_foreign_revocations(view: &mut View, other: &View) {
     // Who signed there is not known, but with no admin in common nobody did who counts here.
     let has_admin = (theirs.admins.keys.iter()).any(|key| own.admins.keys.contains(key));
     (theirs.standings.edit()).retain(|_, it| it.revoked && has_admin);
-    theirs.revoked_clients.retain(|_, _| has_admin);
     if !has_admin {
+        theirs.revoked_clients = Default::default();
         let custody = theirs.custody.edit();
         (custody.graces, custody.renewals, custody.renewals_ended) = Default::default();
     }

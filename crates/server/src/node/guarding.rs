@@ -53,7 +53,7 @@ impl Guarding {
             ToNode::Confirmed(confirmed) if let Some(update) = &confirmed.view => {
                 self.informants.insert(self.vetting.papers_of(from));
                 if let Some(seal) = &mut self.doubt {
-                    *seal = Some(seal_of(update).clone());
+                    *seal = Some(update.seal().unverified().clone());
                 }
             }
             _ => {}
@@ -82,13 +82,6 @@ impl Guarding {
         if let (ToRegistry::Confirm(confirm), Some(_)) = (message, &self.doubt) {
             confirm.epoch = 0;
         }
-    }
-}
-
-fn seal_of(update: &ViewUpdate) -> &ViewSeal {
-    match update {
-        ViewUpdate::Whole(signed) => signed.seal.unverified(),
-        ViewUpdate::Changes { seal, .. } => seal.unverified(),
     }
 }
 

@@ -19,6 +19,7 @@ use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
+    courier::Courier,
     health::Health,
     input::{Input, QUEUE},
     log,
@@ -54,6 +55,7 @@ pub(super) struct Disks {
 pub(super) struct Driver {
     registry: Registry,
     network: Network,
+    courier: Courier,
     disks: Disks,
     keyring: Arc<Keyring>,
     notary: Workers,
@@ -73,13 +75,14 @@ impl Driver {
         keyring: Arc<Keyring>,
         notary: Workers,
         health: Arc<Health>,
-    ) -> Self {
+    ) -> Result<Self> {
         let opener = keyring.clone();
         registry.open_roots_with(move |root| Some(opener.open(root)?.root.clone()));
         if let Some(key) = keyring.keeper_key() {
             registry.open_deposits_with(key);
         }
-        Self {
+        Ok(Self {
+            courier: Courier::start(network.clone())?,
             cluster: registry.cluster(),
             last_lease: None,
             registry,
@@ -90,7 +93,7 @@ impl Driver {
             health,
             attested: HashSet::new(),
             vote_checks: Vec::new(),
-        }
+        })
     }
 
     /// Returns only when the disk fails.
@@ -224,14 +227,14 @@ impl Driver {
                 if let ToNode::Confirmed(confirmed) = &mut message {
                     (confirmed.lease.iter_mut()).for_each(|it| self.countersign(it));
                 }
-                self.tell_node(to, &message);
+                self.tell_node(to, message);
             }
             Output::Admit(to, admit) => {
                 let answer = match self.certify(*admit) {
                     Ok(admission) => ToNode::Admitted(admission),
                     Err(error) => ToNode::Denied(Refusal::Rejected(format!("{error:#}"))),
                 };
-                self.tell_node(to, &answer);
+                self.tell_node(to, answer);
             }
             Output::Hear(hearing) => self.notary.take(hearing),
             Output::Rehearse(order) => drop(tokio::task::spawn_blocking(move || order.run())),
@@ -248,6 +251,7 @@ impl Driver {
                 }
                 self.send(to, &reply);
             }
+            Output::SlowlyToAdmin(to, reply) => self.courier.tell_admin(to, reply),
             Output::Shelf(name, write) => self.disks.shelf.run(name, write),
             Output::Store(store) => self.disks.log.write(store),
         }
@@ -285,7 +289,7 @@ impl Driver {
         Ok(admit.admission(issue(self.keyring.first())?, later.collect::<Result<_>>()?))
     }
 
-    fn tell_node(&mut self, to: IncarnationId, message: &ToNode) {
+    fn tell_node(&mut self, to: IncarnationId, message: ToNode) {
         let vouched_for = matches!(
             message,
             ToNode::Admitted(_) | ToNode::Confirmed(_) | ToNode::Fence { .. }
@@ -293,7 +297,7 @@ impl Driver {
         if vouched_for && self.attested.insert(to) {
             self.network.set_known(self.attested.clone());
         }
-        self.send(to, message);
+        self.courier.tell_node(to, message);
     }
 
     fn send(&self, to: IncarnationId, message: &impl Serialize) {

@@ -165,6 +165,9 @@ impl World {
                 let admitted = ToNode::Admitted(admit.admission(Vec::new(), Vec::new()));
                 self.send(pid, self.pids[&to], &admitted);
             }
+            Output::SlowlyToAdmin(to, reply) => {
+                self.act_for_replica(pid, Output::ToAdmin(to, reply.make()))
+            }
             Output::ToAdmin(_, reply) => {
                 self.after(
                     Duration::from_millis(5),

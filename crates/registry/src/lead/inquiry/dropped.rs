@@ -62,7 +62,7 @@ fn lacked_by(kept: &Policy, others: &[&Policy]) -> BTreeSet<String> {
                 lines.insert(format!("generation {number} of the master secret"));
             }
         }
-        for (scope, table) in &other.revoked_clients {
+        for (scope, table) in other.revoked_clients.iter() {
             let own = kept.revoked_clients.get(scope);
             if own != Some(table) {
                 let freed = table

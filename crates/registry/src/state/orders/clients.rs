@@ -66,7 +66,7 @@ impl Planner<'_> {
             }
         }
         steps.push(Step::Set(self.state.listing(new.clone())));
-        Ok(steps)
+        self.within_limits(steps)
     }
 
     /// A client that two listings take goes by only one's mappings.

@@ -1,5 +1,7 @@
 //! Carrying out a plan, and recording it in the admin log.
 
+use std::sync::Arc;
+
 use kedge_core::{ids::Hash, policy::PolicyChange, view::Change};
 
 use super::{
@@ -73,7 +75,13 @@ impl State {
     fn take_step(&mut self, step: Step, signed: &SignedOrder) {
         match step {
             Step::Set(change) => self.set(change),
-            Step::SetAll(changes, view) => (self.batch, self.view) = (changes, view.into()),
+            Step::SetAll(changes, _) if changes.is_empty() => {}
+            Step::SetAll(changes, after) => {
+                let policy = Arc::make_mut(&mut self.view).edit_policy();
+                policy.apps.clone_from(&after.apps);
+                policy.client_cas.clone_from(&after.client_cas);
+                self.batch = changes;
+            }
             Step::Say(change) => self.say(change),
             Step::RotateKeys => self.change(Change::RotateKeys),
             Step::Raise(format) => self.raise(format),

@@ -18,6 +18,7 @@ use super::{
 
 /// Every node holds them all, in its view.
 const MAX_DUTIES: usize = 100_000;
+const MAX_KEYS: usize = 200_000;
 /// Beyond this, only a key that has a duty is dismissed, so that one admin can't fill the view.
 const MAX_DISMISSED: usize = 4096;
 
@@ -97,6 +98,14 @@ impl Planner<'_> {
                 self.app(app)?;
             }
         }
+        let dismissed = &self.policy.custody.dismissed;
+        require(
+            delegates.len() + dismissed.len() < MAX_KEYS
+                || now.is_some()
+                || dismissed.contains(key)
+                || self.view.format < Format::V7,
+            "200,000 keys have or have had a duty, which is the most: give this one to one of them",
+        )?;
         let given: usize = delegates.values().map(|it| it.len()).sum();
         require(
             !duties.is_empty() && given + duties.len() <= MAX_DUTIES,

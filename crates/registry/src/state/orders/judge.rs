@@ -18,6 +18,8 @@ use crate::{
     state::{State, proposals::WITHDRAWN},
 };
 
+/// Creating them takes about 2 ms.
+const FEW_APPS: usize = 1000;
 const LAPSED: &str = "this order has lapsed: make and sign it again";
 
 impl State {
@@ -26,7 +28,7 @@ impl State {
         self.admit(signed)?;
         let mut plan = (self.take_rehearsed(signed)).unwrap_or_else(|| self.plan(signed, false));
         match self.check_basis(&signed.order, &plan) {
-            Err(why) if signed.order.action.is_large() => {
+            Err(why) if matches!(signed.order.action, Action::ApplyPolicy(_)) => {
                 (plan.steps, plan.refusal) = (Vec::new(), Some(Refusal::Final(why)));
             }
             checked => checked?,
@@ -158,9 +160,10 @@ impl Order {
 
 impl Action {
     /// Whether planning it would hold up quorum checks. It is then [rehearsed](super::Rehearsal), so its plan
-    /// must depend on the view alone, and the log records any refusal.
+    /// must depend on the apps and the CAs alone, and the log records any refusal.
     pub fn is_large(&self) -> bool {
         matches!(self, Self::ApplyPolicy(_))
+            || matches!(self, Self::CreateApps(apps) if apps.len() > FEW_APPS)
     }
 
     /// Its preview by a view alone, which is all that a basis depends on.
@@ -176,7 +179,7 @@ impl Planner<'_> {
             crate::overlap::check_order(self.policy, action).map_err(Refusal::Unfit)?;
         }
         match action {
-            Action::CreateApps(apps) => self.create_apps(apps),
+            Action::CreateApps(apps) => self.create_apps_together(apps),
             Action::SetQuota(app, quota) => self.set_quota(app, *quota),
             Action::SetRates(app, rates) => self.set_rates(app, *rates),
             Action::SetRole(app, name, role) => self.set_role(app, name, role.as_ref()),

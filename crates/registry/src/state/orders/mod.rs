@@ -16,6 +16,7 @@ mod plan;
 mod rehearsal;
 mod revocations;
 mod roles;
+mod room;
 mod rotation;
 mod servers;
 mod settings;
@@ -25,6 +26,7 @@ mod steps;
 mod tests;
 mod vault;
 
+pub(super) use rehearsal::Expected;
 pub use rehearsal::Rehearsal;
 pub(crate) use servers::check_nodes;
 pub(crate) use signed::SignedOrder;

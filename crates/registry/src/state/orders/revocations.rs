@@ -131,7 +131,7 @@ impl Planner<'_> {
             None
         };
         let (policy, mut apps) = (self.policy, BTreeSet::new());
-        for (scope, table) in &policy.revoked_clients {
+        for (scope, table) in policy.revoked_clients.iter() {
             let Scope::App(app) = scope else { continue };
             let mut serials = BTreeSet::from_iter(table.among(&common, time));
             for id in ids.get(scope).into_iter().flatten() {
@@ -161,7 +161,7 @@ impl Planner<'_> {
             places.entry(ClientId::of(name)).or_insert(place);
         }
         let wanted = BTreeSet::from_iter(places.keys().copied());
-        for (scope, table) in &self.policy.revoked_clients {
+        for (scope, table) in self.policy.revoked_clients.iter() {
             let mut found = table.among(&wanted, None);
             if !found.is_empty() {
                 let listed = ids.entry(*scope).or_default();

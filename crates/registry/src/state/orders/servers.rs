@@ -27,7 +27,7 @@ impl Planner<'_> {
             "that release is revoked: restore it, or build another",
         )?;
         let set = Step::Set(PolicyChange::Release(release, new));
-        Ok(Vec::from_iter((now != Some(new)).then_some(set)))
+        self.within_limits(Vec::from_iter((now != Some(new)).then_some(set)))
     }
 
     pub(super) fn replace_replica(&mut self, slot: u8, platform: NodeId) -> Planned {

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use kedge_core::{
-    ids::Hash,
-    policy::Policy,
+    ids::{AppName, Hash},
+    policy::{Policy, Quota},
     view::{Change, View},
 };
 
@@ -44,13 +44,22 @@ impl Planner<'_> {
         let (changed, bases) = self.plan_each(&others, &after.policy, &mut changes);
         self.plan.outlook.basis = Outlook::on((is_any_made, bases), true).basis;
 
+        // The log looks each up, and notes it.
+        self.plan.topics.sort_unstable();
+
         created.and(changed)?;
         apply(&changes[applied..], &mut after);
         let apps = BTreeSet::from_iter(others.iter().filter_map(|it| it.app()));
         check_growth([&self.policy.apps, &after.policy.apps], apps)?;
-        // Its parts keep their digests, so that a rehearsal does the hashing too.
-        after.seal();
-        Ok(vec![Step::SetAll(changes, Box::new(after))])
+        self.check_limits(&after.policy)?;
+        Ok(set_all(changes, after))
+    }
+
+    pub(super) fn create_apps_together(&mut self, apps: &[(AppName, Quota)]) -> Planned {
+        let changes = Vec::from_iter(changes_in(self.create_apps(apps)?));
+        let mut after = self.view.clone();
+        apply(&changes, &mut after);
+        Ok(set_all(changes, after))
     }
 
     /// Adds to `changes`. Returns each one's basis, even if some are refused.
@@ -100,6 +109,13 @@ impl Planner<'_> {
             Setting::Mappings(ca, mappings) => self.set_mappings(*ca, mappings),
         }
     }
+}
+
+fn set_all(changes: Vec<Change>, after: View) -> Vec<Step> {
+    // Its parts keep their digests and sizes, so that a rehearsal makes those too.
+    after.seal();
+    after.policy.apps.rights_bytes();
+    vec![Step::SetAll(changes, after.policy)]
 }
 
 fn changes_in(steps: Vec<Step>) -> impl Iterator<Item = Change> {

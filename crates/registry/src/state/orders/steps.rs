@@ -1,11 +1,13 @@
 //! An order's plan: its steps, or why it is refused.
 
+use std::sync::Arc;
+
 use kedge_core::{
     format::Format,
     ids::{Hash, NodeId, PublicKey},
-    policy::PolicyChange,
+    policy::{Policy, PolicyChange},
     seats::Seat,
-    view::{Change, View},
+    view::Change,
 };
 
 use crate::admin::{Outlook, SetTime};
@@ -33,8 +35,8 @@ pub(super) enum Refusal {
 /// No step can fail. Those that name no change depend on the view that the earlier steps leave.
 pub(super) enum Step {
     Set(PolicyChange),
-    /// With the view that they lead to. It is its plan's only step.
-    SetAll(Vec<Change>, Box<View>),
+    /// They change only apps and trusted CAs, and this policy has those that they lead to. It is its plan's only step.
+    SetAll(Vec<Change>, Arc<Policy>),
     /// A revocation or a restoration, which a recovery must not lose.
     Say(PolicyChange),
     RotateKeys,

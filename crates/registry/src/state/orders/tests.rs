@@ -112,13 +112,13 @@ fn a_rehearsed_order_leaves_the_same_state_as_one_that_the_log_plans() {
     let [mut planned, mut rehearsed] = [Format::V5; 2].map(state_at);
     let mut signed = by_all(&planned, action.clone());
     signed.order.basis = Some(planned.preview(action).basis);
-    let rehearse = |it: &State| it.begin_rehearsal(&signed, Duration::ZERO).unwrap().run();
+    let rehearse = |it: &State| it.expect(&signed, Duration::ZERO).unwrap().run();
     rehearse(&planned);
     assert!(planned.take_rehearsed(&signed).is_some());
     rehearse(&rehearsed);
     planned.obey(signed.clone());
     rehearsed.obey(signed);
-    assert!(rehearsed.rehearsal.borrow().is_none() && rehearsed.view.policy.apps.len() == 1);
+    assert!(rehearsed.expected.borrow().is_empty() && rehearsed.view.policy.apps.len() == 1);
     assert!(planned.snapshot() == rehearsed.snapshot());
     assert_eq!(planned.history.newest(1), rehearsed.history.newest(1));
 }

@@ -41,7 +41,8 @@ pub struct World {
     counter: u64,
     replies: Vec<Reply>,
     /// None runs unless the test runs it.
-    pub rehearsals: Vec<Arc<kedge_registry::Rehearsal>>,
+    /// With a list, they wait there until a test runs them.
+    pub rehearsals: Option<Vec<Arc<kedge_registry::Rehearsal>>>,
     /// The replica that admins call, in place of the last one that runs.
     pub called: Option<usize>,
     pub receipts: kedge_registry::admin::Receipts,
@@ -136,7 +137,7 @@ impl World {
             now: 0,
             replicas: (0..count).map(replica).collect(),
             nodes: Vec::new(),
-            rehearsals: Vec::new(),
+            rehearsals: None,
             longest_gap: 0,
             nodes_shift: 0,
             head: (0, 0),
@@ -484,7 +485,11 @@ impl World {
         let (to, message) = match output {
             Output::ToNode(to, message) => (to, message),
             Output::Hear(_) => return,
-            Output::Rehearse(order) => return self.rehearsals.push(order),
+            Output::Rehearse(order) if let Some(held) = &mut self.rehearsals => {
+                return held.push(order);
+            }
+            Output::Rehearse(order) => return order.run(),
+            Output::SlowlyToAdmin(_, reply) => return self.replies.push(reply.make()),
             Output::Admit(to, admit) => {
                 // The certificate is only its date.
                 let admission = admit.admission(admit.time_ms.to_be_bytes().into(), Vec::new());
