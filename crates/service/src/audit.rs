@@ -114,6 +114,10 @@ impl Owner for Audited {
         self.0.time_ms()
     }
 
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "the trail has a thread of its own"
+    )]
     fn app_names(&self) -> HashMap<AppId, AppName> {
         let standing = self.0.standing();
         let apps = standing

@@ -187,6 +187,7 @@ impl Service {
     }
 
     /// Of every app. It takes milliseconds, so no client thread calls it.
+    #[expect(clippy::disallowed_methods)]
     pub fn usages(&self) -> Usages {
         let mut usages = self.recent.lock().usages();
         let view = self.gate.standing().view.clone();

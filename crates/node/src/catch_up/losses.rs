@@ -65,6 +65,10 @@ impl Losses {
             && cx.every(&mut self.retry_at, PAUSE)
             && let Some(inquest) = match has_records {
                 true => Some(store.inquest()),
+                #[expect(
+                    clippy::disallowed_methods,
+                    reason = "only when no peer has its lost records"
+                )]
                 false => store.inquest_into_records(cx.view.policy.apps.iter().map(|it| it.1.id)),
             }
         {
