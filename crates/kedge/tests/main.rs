@@ -64,5 +64,6 @@ mod services;
 mod setup;
 mod status;
 mod truth;
+mod turns;
 mod unused;
 mod upgrade;

@@ -66,6 +66,18 @@ impl Connection {
         Ok(body)
     }
 
+    /// Returns once the thread that runs the other end's link has answered. No message may be on its way.
+    pub async fn ping(&mut self) -> Result<(), LinkError> {
+        self.write(Frame::Ping).await?;
+        loop {
+            match frame::read_header(&mut self.stream).await? {
+                Frame::Ping => self.write(Frame::Pong).await?,
+                Frame::Pong => return Ok(()),
+                Frame::Message(length) => return Err(LinkError::TooLarge(length)),
+            }
+        }
+    }
+
     async fn write(&mut self, frame: Frame) -> Result<(), LinkError> {
         frame.write(&mut self.stream).await?;
         Ok(self.stream.flush().await?)
