@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::layout::Operator;
 
-const NAME: &str = "lab";
+pub const NAME: &str = "lab";
 const TOKEN_SECONDS: u64 = 86_400;
 
 pub struct Issuer {

@@ -18,6 +18,7 @@ mod instance;
 pub mod issuer;
 pub mod layout;
 pub mod load;
+mod platform;
 pub mod play;
 pub mod record;
 pub mod reference;

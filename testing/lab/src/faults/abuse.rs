@@ -53,6 +53,7 @@ const INSTANCES: usize = 32;
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 const LARGE_BODY_BYTES: usize = 8_000_000;
 const ORDERS_PER_S: u32 = 20;
+const POLICY_CHANGE_EVERY: Duration = Duration::from_secs(15);
 const CREATE_KEY: &str = r#"{"action":"create","kind":"p256"}"#;
 /// As much as a library client asks without leaving its datagrams for a stream.
 const DATAGRAM_PACE: (usize, Duration) = (200, Duration::from_millis(25));
@@ -72,6 +73,9 @@ impl Abuser {
         match abuse {
             Abuse::Revocations => _ = tokio::spawn(keep_revoking(operator, amount, outcomes)),
             Abuse::BulkRevocation => _ = tokio::spawn(revoke(operator, amount, outcomes)),
+            Abuse::PolicyChanges => {
+                _ = tokio::spawn(keep_administering(operator, amount, outcomes))
+            }
             Abuse::Derives | Abuse::Datagrams | Abuse::Rollbacks => {
                 for instance in instances.iter().cycle().take(amount) {
                     let client = Client::new(cluster.access.library(instance)?);
@@ -273,6 +277,23 @@ async fn keep_revoking(operator: Operator, per_s: usize, outcomes: Outcomes) {
             per_s.div_ceil(ORDERS_PER_S as usize),
             outcomes.clone(),
         ));
+    }
+}
+
+async fn keep_administering(operator: Operator, instances: usize, outcomes: Outcomes) {
+    let mut pace = interval(POLICY_CHANGE_EVERY);
+    pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    for round in 1.. {
+        pace.tick().await;
+        let (operator, outcomes) = (operator.clone(), outcomes.clone());
+        let administer = move || match crate::platform::administer(&operator, round, instances) {
+            Ok(()) => count(
+                &outcomes,
+                &format!("policy changed and {instances} revoked"),
+            ),
+            Err(error) => count(&outcomes, &error.to_string()),
+        };
+        let _ = tokio::task::spawn_blocking(administer).await;
     }
 }
 

@@ -195,6 +195,9 @@ pub fn admit(workload: &Workload, operator: &Operator) -> Result<()> {
     if workload.log_in {
         Issuer::of(&operator.folder)?.introduce(operator)?;
     }
+    if workload.platform_policy {
+        crate::platform::apply_policy(operator)?;
+    }
     Ok(())
 }
 

@@ -49,6 +49,7 @@ pub enum Abuse {
     Rollbacks,
     Repeats,
     AuditRecords,
+    PolicyChanges,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]

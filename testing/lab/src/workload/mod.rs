@@ -59,6 +59,9 @@ pub struct Workload {
     /// A client that reconnects does so as an instance that the cluster has never seen.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub new_identities: bool,
+    /// Each app has roles and shares, and with `log_in` a mapping of its own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub platform_policy: bool,
     /// On each load machine. By default, just enough for the steady load.
     pub load_processes: Option<NonZeroU32>,
     /// Clients know only of this many key nodes, the first. By default they get seeds from among all.
@@ -432,6 +435,10 @@ impl Workload {
         ensure!(
             has == [is_abuse; 2],
             "an abuse, and nothing else, needs `with` and `amount`"
+        );
+        ensure!(
+            fault.with != Some(Abuse::PolicyChanges) || self.platform_policy,
+            "policy_changes needs platform_policy"
         );
         let permanent = matches!(
             fault.action,
