@@ -220,7 +220,7 @@ And a script that caused 17 faults with no copy of the trails between them lost 
 ### Members that change between the copy and the disaster
 The random disasters give no orders about nodes, so no old disk ever called a running node revoked. A mend for just that case had passed its tests in the registry and the simulator.
 On real processes its first run lost the restored node's writes: the old registry told the node at its boot that it was revoked, the node never asked again, and `recover` went on without it.
-[8e3e1240](bugs/old-disks-silenced-a-restored-node.md) mended that, and 15 such disasters then passed. If only that node remembers its restoration, old values are served, which is now a [known issue](../docs/known-issues.md#lost-writes).
+[8e3e1240](bugs/old-disks-silenced-a-restored-node.md) mended that, and 15 such disasters then passed. If only that node remembers its restoration, old values are served, which is now a [known issue](../docs/known-issues.md).
 A lone node with the newest writes was heard rightly if it had been added, dropped or removed since the copy, in six runs of six.
 
 ### Left open

@@ -41,6 +41,7 @@ One model that wrote none of the changes read most of them, and another the last
 | `a_client_stays_out_although_no_view_is_left…` | Restored. Its plain recovery rightly waits, so the node gets its view back. The recovery then ends, and the assertions are those of 0.6.0. A unit test has the case in which no view returns |
 | Which disasters have the standing excuse | One in three, not two. That turned it round for every seed, where a third would have done |
 | `has_the_bulk` in `recover/cold_starts.rs` | It took a refusal for a lost write, and failed in 2 of 70 repeats. In the one log that was read, the tail had landed, and service then lapsed twice on the link of 1 Mbit/s. It now waits for a definite answer, and passed 60 of 60. The refusal itself was not seen. A second model found it as strict about the loss, since no tail applies after the first anchor. But it no longer demanded a read straight after the first write. The test without narrow links does again. The other still waits, since the lapse is a known issue |
+| `it_drops_a_block_of_a_term_that_began_after…` | The node no longer writes on probation, so it gets that block from another sequencer. Nobody else has checked this |
 | `a_member_that_cannot_read_its_log_answers…` | It demanded reads beside an unreadable log, which was [the bug](bugs/an-unreadable-log-was-given-up.md). It now demands derives, and no reads. Nobody else has checked this |
 
 The 103 mutations that are new or changed were all caught. Seven had kept the mutated copy from compiling, which `run.py check` does not notice. Of the older ones, only a few small shares were run.

@@ -19,6 +19,11 @@ So a plain `recover` lost such a write even without a rival. It now prefers a la
 
 **Cost.** This rollback needs a `recover`. Before, the cold start kept the write by itself if no rival had a higher version.
 
-**Left, by reading.** A node objects so only once its store is open, and has applied a block of that branch. One whose store fails to open is still [judged by version](an-unreadable-log-was-given-up.md).
+**Two narrower ways** were left by that fix, and found by reading it:
 
-**Test.** `a_dropped_write_does_not_outrank_the_first_of_the_next_term`, in the simulator's `scripts/copies.rs`. It fails without either half.
+| The node | Could not object, since | Fix |
+|---|---|---|
+| Has a store that fails to open | It was [passed by its log's highest version](an-unreadable-log-was-given-up.md) | The log's highest term with a write counts too |
+| Has applied no block of that branch | Both terms were on probation, and such blocks look like stray copies | A sequencer decides no write until its branch has anchored a block. That costs one round trip after a cold start, and none in a failover |
+
+**Tests.** In the simulator's `scripts/copies.rs`, `a_dropped_write_does_not_outrank_the_first_of_the_next_term` fails without either half of the fix, and the next test has the store that fails to open. The last way has only a rule test of its fix: the loss itself was not shown.

@@ -12,8 +12,8 @@
 | The node | After two minutes it opened its store without what it could not read, and then said that it had no tail |
 | A plain recovery | It took the node's mark for an answer, and went on after 15 s. A mark says nothing of blocks that were only stored |
 
-**Fix.** Blocks that are only stored lie in the log after the last checkpoint, and nowhere else. So when a store fails to open, the node reads just that log, and tells its highest version.
-A cold start or a plain recovery passes the member if that is no higher than what it keeps anyway. If that log can't be read, they wait, and the node goes on trying each second. A mended disk so needs no restart.
+**Fix.** Blocks that are only stored lie in the log after the last checkpoint, and nowhere else. So when a store fails to open, the node reads just that log, and tells its highest version and term.
+A cold start or a plain recovery passes the member if those are no higher than what it keeps anyway. If that log can't be read, they wait, and the node goes on trying each second. A mended disk so needs no restart.
 
 | The disk | A cold start |
 |---|---|

@@ -52,6 +52,13 @@ pub struct Header {
     pub body: Hash,
 }
 
+/// No block with a write, in some log, has a higher term or version.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Highest {
+    pub term: u64,
+    pub version: u64,
+}
+
 impl Header {
     /// The empty log.
     pub fn genesis() -> Self {

@@ -158,9 +158,9 @@ pub struct Fenced {
     /// As [`Links::was_paused`].
     #[serde(with = "crate::format::since_6")]
     pub was_paused: bool,
-    /// If its store fails to open, and its log can be read: the highest version in that.
+    /// If its store fails to open, and its log can be read.
     #[serde(with = "crate::format::since_7")]
-    pub highest_stored: Option<u64>,
+    pub highest_stored: Option<crate::log::Highest>,
 }
 
 impl Fenced {

@@ -75,7 +75,7 @@ pub(crate) enum Finished {
 pub(crate) struct Unopened {
     pub error: DiskError,
     /// `None` if the log itself can't be read.
-    pub highest_stored: Option<u64>,
+    pub highest_stored: Option<kedge_core::log::Highest>,
 }
 
 pub(crate) struct Opened {

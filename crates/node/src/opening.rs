@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use kedge_core::log::Highest;
 use kedge_store::{DiskError, Tolerate};
 
 use crate::{context::Context, job::Unopened};
@@ -84,7 +85,7 @@ impl Opening {
     }
 
     /// Of the log, if that could be read when the store last failed to open.
-    pub fn highest_stored(&self) -> Option<u64> {
+    pub fn highest_stored(&self) -> Option<Highest> {
         self.failure.as_ref()?.cause.highest_stored
     }
 

@@ -189,6 +189,13 @@ impl Node {
         }
     }
 
+    fn bound_of_the_tail(&self, opening: &Opening) -> Option<u64> {
+        let start = (self.cx.view.branches).on_probation(self.knowledge.stamp.stored)?;
+        // † Versions say nothing of a term that the registry lacks. The store must open, and object.
+        let highest = opening.highest_stored()?;
+        (highest.term <= start.after.term).then_some(highest.version)
+    }
+
     fn send_links(&mut self, answered: Seats) {
         let links = Links {
             id: self.cx.now.as_micros() as u64,
@@ -197,7 +204,7 @@ impl Node {
             is_unchecked: !self.disk.is_checked(),
             was_paused: self.cx.was_paused(),
             tail_version: match self.disk.opening() {
-                Some(opening) => opening.highest_stored(),
+                Some(opening) => self.bound_of_the_tail(opening),
                 None => self.tail().version(),
             },
         };

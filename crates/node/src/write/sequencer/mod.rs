@@ -305,6 +305,18 @@ impl Sequencer {
         let is_beat_due = self
             .made_at
             .is_none_or(|at| underway < 3 && cx.due(at + period));
+        // † Whoever stores a write must know an anchor of its branch, or a rollback could pass it off as a stray copy.
+        if cx
+            .view
+            .branches
+            .on_probation(self.anchored.height)
+            .is_some()
+        {
+            if is_beat_due {
+                self.finish_batch(facts, cx);
+            }
+            return;
+        }
         let nodes = cx.view.slots.len() as u32;
         let further = nodes.saturating_sub(FURTHER_SPACING.0);
         let mut spacing = SPACING_PER_NODE * (nodes - further) + FURTHER_SPACING.1 * further;

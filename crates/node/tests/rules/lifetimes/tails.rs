@@ -46,6 +46,12 @@ impl Scene {
     }
 }
 
+fn with_header(block: &Block, header: &kedge_core::log::Header) -> Block {
+    let body = &block.bytes()[block.listing()[0].len()..];
+    let bytes = [&kedge_core::wire::encode(header)[..], body].concat();
+    Block::decode(bytes.into()).unwrap()
+}
+
 #[test]
 fn the_first_sequencer_anchors_all_that_it_had_stored_at_once_and_goes_on_from_there() {
     let mut scene = Scene::at_format_6();
@@ -94,12 +100,36 @@ fn it_drops_a_block_whose_term_the_registry_saw_end() {
 fn it_drops_a_block_of_a_term_that_began_after_the_cold_start() {
     let mut scene = Scene::new();
     scene.run();
-    scene.lead_after_a_cold_start(START);
-    scene.clock_ms = Some(START + DAY);
     let stored = scene.store(put("name", None));
+    scene.script.stamp.term += 1;
+    scene.script.stamp.sequencer = None;
+    scene.lead_after_a_cold_start(START);
+    // A sequencer of release 0.6.0 writes on probation.
+    scene.script.begin_term(SEQUENCER);
+    let header = kedge_core::log::Header {
+        term: scene.script.stamp.term,
+        floor: scene.script.view.epoch,
+        ..stored.header().clone()
+    };
+    let block = with_header(&stored, &header);
+    scene.script.spread(&block);
+    scene.script.pass(5 * MOMENT);
+    assert!(scene.script.has_acked(&block));
     scene.script.outputs.clear();
     scene.script.begin_term(ME);
     assert!(!scene.keeps(&stored));
+}
+
+#[test]
+fn it_decides_no_write_until_its_branch_has_anchored_a_block() {
+    let mut scene = Scene::new();
+    scene.run();
+    scene.lead_after_a_cold_start(START);
+    scene.clock_ms = Some(START + DAY);
+    scene.forward([put("name", None)]);
+    scene.script.pass(5 * MOMENT);
+    assert!(scene.script.last_block().unwrap().is_empty());
+    assert!(scene.run().iter().any(|it| it.entries().len() > 0));
 }
 
 #[test]
@@ -138,9 +168,7 @@ fn it_tells_of_a_block_that_only_its_older_state_makes_seem_too_late() {
         term: scene.script.stamp.term,
         ..write.header().clone()
     };
-    let body = &write.bytes()[write.listing()[0].len()..];
-    let bytes = [&kedge_core::wire::encode(&header)[..], body].concat();
-    scene.script.spread(&Block::decode(bytes.into()).unwrap());
+    scene.script.spread(&with_header(&write, &header));
     scene.script.anchor(&missed);
     scene.script.stamp.sequencer = None;
     scene.lead_after_a_cold_start(START + 15_000);

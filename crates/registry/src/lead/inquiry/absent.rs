@@ -59,7 +59,8 @@ impl Review<'_> {
         let has_served = own.is_some_and(|view| view.seat_of(&it.id).is_some());
         let has_shown_its_mark =
             (own.zip(it.stamp)).is_some_and(|(view, stamp)| stamp.is_of_last_boot(node, view));
-        let has_no_more = it.highest_stored.is_some_and(|it| it <= tip.version);
+        let has_no_more =
+            (it.highest_stored).is_some_and(|it| it.term <= tip.term && it.version <= tip.version);
         // † A view says nothing of the writes in its log, and a mark nothing of those that it has only stored.
         (it.disk.is_some() || ((has_served || has_shown_its_mark) && has_no_more)).then(|| Answer {
             unbroken: (has_served && !it.was_paused).then_some(it.id),

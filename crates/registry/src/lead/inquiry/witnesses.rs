@@ -11,7 +11,7 @@ use kedge_core::{
     foundings::sets,
     ids::{Hash, IncarnationId, NodeId},
     keying::Keying,
-    log::Header,
+    log::{Header, Highest},
     policy::Subject,
     session::{DiskReport, Fenced, Stamp},
     view::{SignedView, View, ViewSeal},
@@ -52,7 +52,7 @@ pub(super) struct Witness {
     applied: Option<Header>,
     pub keying: Option<Keying>,
     pub was_paused: bool,
-    pub highest_stored: Option<u64>,
+    pub highest_stored: Option<Highest>,
 }
 
 /// A view that the registry signed.

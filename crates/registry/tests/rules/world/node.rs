@@ -398,7 +398,7 @@ impl Node {
             keying: self.keying.clone(),
             stamp: self.boot.stamp,
             disk: (!self.boot.keys.is_empty() && self.script.opens).then_some(disk),
-            highest_stored: self.script.tail_version.filter(|_| self.script.disk_fails),
+            highest_stored: None,
             was_paused: false,
         }))
     }

@@ -150,8 +150,7 @@ fn a_sequencers_own_copy_does_not_hide_the_original() -> Checked {
 }
 
 /// Two terms begin at one block, so chance decides which has the higher versions. Only one node remembers the second.
-#[test]
-fn a_dropped_write_does_not_outrank_the_first_of_the_next_term() -> Checked {
+fn keeps_the_next_terms_first_write(opens_late: bool) -> Checked {
     for seed in 0..6 {
         let mut stage = cluster(3, seed)?;
         stage.are_writing = false;
@@ -187,9 +186,29 @@ fn a_dropped_write_does_not_outrank_the_first_of_the_next_term() -> Checked {
             ..Lot::default()
         };
         stage.strike(&Vec::from_iter((0..nodes.end).map(lot)));
+        if opens_late {
+            let disk = stage.world.machines[rest[1]].disk.clone();
+            disk.set_syncs_fail(true);
+            stage.pass(10 * SECOND)?;
+            let status = stage.status(stage.office.present)?.unwrap();
+            stage.recover(stage.office.present, Recover::default(), &status);
+            stage.follow_status(2 * SECOND)?;
+            stage.pass(25 * SECOND)?;
+            disk.set_syncs_fail(false);
+        }
         stage.demand_recovery()?;
         assert_eq!(stage.count(PLAIN), stage.count(ANY));
         stage.reads_back(write)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_dropped_write_does_not_outrank_the_first_of_the_next_term() -> Checked {
+    keeps_the_next_terms_first_write(false)
+}
+
+#[test]
+fn nor_while_the_store_that_has_it_fails_to_open() -> Checked {
+    keeps_the_next_terms_first_write(true)
 }
