@@ -19,6 +19,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Take Raft's core from a library, and nothing around it](raft-library.md)
 - [Restart the registry from untrusted disks](restart-the-registry-from-untrusted-disks.md)
 - [A region, and then a replica](a-region-and-then-a-replica.md)
+- [Slots on duty: a cold start that does not wait for the dead](slots-on-duty.md)
 - [Losing the leader's region](losing-the-leaders-region.md)
 - [When to end a term](ending-a-term.md)
 - [Back from an outage](back-from-an-outage.md)

@@ -4,7 +4,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::Slot;
+use crate::{Slot, duty::SlotSet};
 
 pub(crate) const MAX_SLOTS: usize = 5;
 
@@ -22,10 +22,8 @@ pub(crate) fn slot_of(id: NodeId) -> Slot {
     (id & 7) as Slot
 }
 
-/// Whether these identities are from a majority of all slots.
-pub(crate) fn span_most_slots(ids: impl Iterator<Item = NodeId>, slots: u8) -> bool {
-    let spanned = ids.fold(0u8, |spanned, id| spanned | 1 << slot_of(id));
-    2 * spanned.count_ones() > u32::from(slots)
+pub(crate) fn slots_of(ids: impl IntoIterator<Item = NodeId>) -> SlotSet {
+    ids.into_iter().map(slot_of).collect()
 }
 
 /// A Raft configuration. `voters` has at most one identity for each slot, as has `outgoing` during a change.
@@ -76,6 +74,10 @@ impl Membership {
         };
         electorates.extend(Some(self.outgoing).filter(|half| !half.is_empty()));
         electorates
+    }
+
+    pub fn voting_slots(&self) -> SlotSet {
+        slots_of(self.voters.iter().chain(&self.outgoing).copied())
     }
 
     pub fn votes(&self, id: NodeId) -> bool {

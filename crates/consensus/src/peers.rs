@@ -7,6 +7,7 @@ use std::{
 
 use crate::{
     Peer,
+    duty::SlotSet,
     membership::{MAX_SLOTS, NodeId},
     message::Report,
 };
@@ -107,6 +108,16 @@ impl Peers {
         self.iter().any(|(other, report)| {
             other.slot == peer.slot || report.round_trips[usize::from(peer.slot)].is_none()
         })
+    }
+
+    /// The slots from which this process, or another that it hears, hears a process.
+    pub fn heard_by_any(&self) -> SlotSet {
+        let all = self
+            .iter()
+            .map(|(_, it)| it.round_trips)
+            .chain([self.round_trips()]);
+        let heard = all.flat_map(|it| (0..).zip(it).filter_map(|(slot, trip)| trip.map(|_| slot)));
+        heard.collect()
     }
 
     pub fn with_id(&self, id: NodeId) -> Option<(Peer, &Report)> {

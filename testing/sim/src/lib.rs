@@ -33,6 +33,7 @@ pub mod rollbacks;
 mod rotations;
 pub mod scale;
 mod scenario;
+mod sequences;
 #[cfg(test)]
 mod shocks;
 mod trace;

@@ -26,6 +26,7 @@ use crate::{
     faults::{Fault, Nemesis},
     mistakes::Mistake,
     progress::PATIENCE,
+    sequences,
     violation::Checked,
     world::{Layout, World},
 };
@@ -203,6 +204,11 @@ fn play(world: &mut World, nemesis: &mut Nemesis, counts: &mut BTreeMap<String, 
     }
     world.demand_progress(PATIENCE)?;
 
+    if world.layout.replicas > 1 && world.one_in(3) {
+        counts.insert("losses in sequence".to_owned(), 1);
+        sequences::strike(world)?;
+        world.demand_progress(PATIENCE)?;
+    }
     if let Some(disaster) = DISASTERS.get(world.rng.random_range(0..14)) {
         counts.insert(format!("disaster {disaster:?}"), 1);
         disaster.strike(world, nemesis)?;

@@ -39,6 +39,7 @@ fn no_seed_breaks_a_promise_and_every_fault_strikes() {
     assert_eq!(kinds("mistake"), 7, "{counts:#?}");
     assert!(counts["losses agreed"] > 0 && counts["library results"] > 3000);
     assert!(counts["members dropped"] > 20, "{counts:#?}");
+    assert!(counts["losses in sequence"] > 50, "{counts:#?}");
     assert!(counts["answers"] > 30_000, "{counts:#?}");
     assert!(counts["loans"] > 500, "{counts:#?}");
     assert!(counts["forged secrets"] > 0 && counts["revocations"] > 0);

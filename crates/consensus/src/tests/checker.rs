@@ -11,7 +11,18 @@ pub struct Chain {
     pub length: usize,
     /// The commands so far that were not routine.
     pub notable: usize,
+    /// The length from which slots may go off duty.
+    pub raised_at: usize,
     hash: u64,
+}
+
+impl Chain {
+    pub fn raised_at(raised_at: usize) -> Self {
+        Self {
+            raised_at,
+            ..Self::default()
+        }
+    }
 }
 
 impl StateMachine for Chain {
@@ -30,6 +41,10 @@ impl StateMachine for Chain {
 
     fn is_routine(command: &[u8]) -> bool {
         !command[0].is_multiple_of(8)
+    }
+
+    fn knows_duty(&self) -> bool {
+        self.length >= self.raised_at
     }
 
     fn snapshot(&self) -> Vec<u8> {

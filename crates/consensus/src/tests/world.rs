@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use kedge_core::{format::Format, wire};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -13,13 +14,16 @@ use super::{
     checker::{Chain, History},
     ms,
 };
-use crate::{message::Body, *};
+use crate::{disk::duty_in, duty::Duty, message::Body, *};
 
 /// The records on a disk.
 pub type Image = Vec<Rc<Vec<u8>>>;
 
 /// Given the sending host, the receiving host and the message, says whether to hold it back until `release`.
 type Filter = Box<dyn FnMut(usize, usize, &Body) -> bool>;
+
+/// Alters each message that is sent.
+type Forger = Box<dyn Fn(&mut Body)>;
 
 /// Slots 0 and 1, 2 and 3, and 4 share a region. The region of slots 2 and 3 is the best placed.
 const ROUND_TRIP_MS: [[u64; 3]; 3] = [[1, 65, 140], [65, 1, 80], [140, 80, 1]];
@@ -43,6 +47,9 @@ pub struct World {
     /// When each link will have sent what waits on it.
     busy_until: BTreeMap<(usize, usize), Duration>,
     filter: Option<Filter>,
+    forger: Option<Forger>,
+    /// The state of the new cluster.
+    first: Chain,
     held: Vec<Delivery>,
     queue: BTreeMap<(Duration, u64), Delivery>,
     /// Numbers deliveries and commands.
@@ -96,6 +103,17 @@ enum Input {
 impl World {
     /// A new cluster whose processes have just started.
     pub fn new(slots: u8, seed: u64) -> Self {
+        Self::raised_at(0, slots, seed)
+    }
+
+    /// A quarter begin at format 6, and most of those are raised at some moment.
+    pub fn with_any_format(slots: u8, seed: u64) -> Self {
+        let length = ChaCha8Rng::seed_from_u64(seed).random_range(1..300);
+        Self::raised_at(if seed % 4 == 3 { length } else { 0 }, slots, seed)
+    }
+
+    /// It is at format 6 until its history has this length.
+    pub fn raised_at(length: usize, slots: u8, seed: u64) -> Self {
         let mut world = Self {
             slots,
             now: Duration::ZERO,
@@ -110,12 +128,14 @@ impl World {
             sent_bytes: 0,
             busy_until: BTreeMap::new(),
             filter: None,
+            forger: None,
+            first: Chain::raised_at(length),
             held: Vec::new(),
             queue: BTreeMap::new(),
             counter: 0,
         };
         for slot in 0..slots {
-            world.add_host(slot, vec![Rc::new(first_record(&Chain::default()))]);
+            world.add_host(slot, vec![Rc::new(first_record(&world.first))]);
         }
         world
     }
@@ -170,6 +190,14 @@ impl World {
         }
     }
 
+    /// Its last messages are lost too. One that came after the close would pass for a sign of life.
+    pub fn crash(&mut self, host: usize) {
+        let peer = self.hosts[host].process.as_ref().map(|it| it.peer);
+        self.kill_and_close(host);
+        (self.queue)
+            .retain(|_, it| !matches!(it.input, Input::Message(from, _) if Some(from) == peer));
+    }
+
     pub fn restart(&mut self, host: usize) {
         self.kill(host);
         let (slot, incarnation) = (self.hosts[host].slot, self.rng.random());
@@ -179,7 +207,7 @@ impl World {
             slot,
             incarnation,
         };
-        let replica = Replica::new(config, Chain::default(), &records).unwrap();
+        let replica = Replica::new(config, self.first, &records).unwrap();
         let peer = Peer { slot, incarnation };
         self.hosts[host].process = Some(Process {
             peer,
@@ -352,6 +380,10 @@ impl World {
         self.filter = Some(Box::new(filter));
     }
 
+    pub fn forge(&mut self, forger: impl Fn(&mut Body) + 'static) {
+        self.forger = Some(Box::new(forger));
+    }
+
     pub fn held(&self) -> usize {
         self.held.len()
     }
@@ -410,7 +442,7 @@ impl World {
             Input::Message(from, bytes) => {
                 process
                     .replica
-                    .receive(host.clock, from, postcard::from_bytes(&bytes).unwrap())
+                    .receive(host.clock, from, wire::decode(&bytes).unwrap())
             }
         }
         self.poll(index);
@@ -433,8 +465,10 @@ impl World {
             Event::Send {
                 slot,
                 incarnation,
-                message,
+                mut message,
             } => {
+                self.check_format(&wire::encode(&message), process);
+                self.forger.iter().for_each(|forge| forge(&mut message.0));
                 for index in 0..self.hosts.len() {
                     if let Some(to) = self.hosts[index]
                         .process
@@ -448,6 +482,7 @@ impl World {
                 }
             }
             Event::Store(write) => {
+                self.check_format(&write.record, process);
                 assert!(process.writing.replace(write).is_none());
                 self.schedule(
                     self.hosts[host].sync_time,
@@ -487,6 +522,12 @@ impl World {
         }
     }
 
+    /// Replicas of the last release may run until the raise is committed.
+    fn check_format(&self, bytes: &[u8], sender: &Process) {
+        let length = self.history.len().max(sender.replica.machine().length);
+        assert!(Format(bytes[0]) <= Format::V6 || length >= self.first.raised_at);
+    }
+
     fn transmit(
         &mut self,
         (source, from): (usize, Peer),
@@ -496,7 +537,7 @@ impl World {
         if self.weather.cuts.contains(&(source, host)) || self.rng.random_bool(self.weather.loss) {
             return;
         }
-        let input = || Input::Message(from, postcard::to_stdvec(message).unwrap());
+        let input = || Input::Message(from, wire::encode(message));
         if self
             .filter
             .as_mut()
@@ -518,7 +559,7 @@ impl World {
         let mut delay =
             ms(ROUND_TRIP_MS[region(from)][region(to)]) / 2 + self.random_wait(self.weather.jitter);
         if let Some(rate) = self.weather.rate {
-            let bytes = postcard::to_stdvec(message).unwrap().len();
+            let bytes = wire::encode(message).len();
             let free = self.busy_until.entry((source, host)).or_default();
             *free = self.now.max(*free) + Duration::from_secs_f64(bytes as f64 / rate as f64);
             delay += *free - self.now;
@@ -535,6 +576,12 @@ impl World {
 impl Host {
     pub fn records(&self) -> Vec<Vec<u8>> {
         self.disk.iter().map(|record| record.to_vec()).collect()
+    }
+
+    /// As its disk has it.
+    pub fn duty(&self) -> Duty {
+        let last = self.disk.iter().rev().find_map(|it| duty_in(it));
+        last.unwrap_or_default()
     }
 
     fn store(&mut self, write: Write) {

@@ -322,7 +322,8 @@ impl Leader {
     }
 
     fn branch(&mut self, cx: &Context) -> Option<Command> {
-        new_branch(cx, &mut self.rng).map(|(leap, cause)| Command::Branch(leap, cause))
+        let (leap, cause) = new_branch(cx, &mut self.rng)?;
+        Some(Command::Branch(leap, cause, cx.group.is_unbroken()))
     }
 
     fn note_parting_heads(&mut self, cx: &Context) {

@@ -170,7 +170,12 @@ pub(crate) enum Command {
     Generation(u32, Hash),
     Roots(Box<kedge_core::roots::RootChange>),
     /// The first of each new group.
-    Branch(Leap, Cause),
+    /// The flag says that replicas which had run on formed it.
+    Branch(
+        Leap,
+        Cause,
+        #[serde(with = "kedge_core::format::since_7")] bool,
+    ),
     Object(NodeId, Mark),
     /// Ends this term, and lets reads begin without these members' stored writes.
     PassOver(
@@ -322,7 +327,9 @@ impl State {
             Command::Object(node, seen) => self.object(node, seen),
             Command::Migrate(leap, cause) => self.migrate(leap, cause),
             _ if !self.is_open() => {}
-            Command::Branch(leap, cause) => self.with_new_numbers(|it| it.start_group(leap, cause)),
+            Command::Branch(leap, cause, is_unbroken) => {
+                self.with_new_numbers(|it| it.start_group(leap, cause, is_unbroken))
+            }
             Command::Term { after, sequencer } => self.grant(after, sequencer),
             Command::PassOver(term, members) => self.pass_over(term, members),
             Command::Claim(from, hash) => self.claim(from, hash),
@@ -386,6 +393,10 @@ impl StateMachine for State {
             command,
             Ok(Anchor(..) | Carry(_) | Term { .. } | Time(_) | AuditHeads(_) | EndTokens(_))
         )
+    }
+
+    fn knows_duty(&self) -> bool {
+        self.view.format >= Format::V7
     }
 
     fn snapshot(&self) -> Vec<u8> {

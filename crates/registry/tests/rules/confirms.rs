@@ -253,10 +253,10 @@ fn no_slot_is_replaced_beside_one_whose_disk_hangs() {
 /// The restarted process could be a clone, beside a first that still makes a quorum with the silent slot.
 #[test]
 #[should_panic(expected = "two of three replicas have no quorum")]
-fn known_issue_a_replica_that_restarts_while_another_is_down_stops_the_registry() {
+fn known_issue_a_replica_that_restarts_just_after_another_has_died_stops_the_registry() {
     let mut world = World::with_replicas(3).with_members(3);
     world.kill_replica(2);
-    world.run(15_000);
+    world.run(500);
     world.kill_replica(1);
     world.start_replica(1);
     world.run(20_000);

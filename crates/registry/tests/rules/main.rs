@@ -12,6 +12,7 @@ mod deposits;
 mod descent;
 mod dropped_orders;
 mod dropping;
+mod duty;
 mod formats;
 mod foundings;
 mod given_up;

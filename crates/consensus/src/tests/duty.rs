@@ -1,0 +1,382 @@
+//! A cold start needs only the slots on duty, and knows when processes that ran on have every commit.
+
+use std::time::Duration;
+
+use super::{
+    ms,
+    world::{Image, World},
+};
+use crate::{
+    Authorisation, Blocked, Role,
+    duty::{Duty, Shift, SlotSet},
+    message::{Body, Reply},
+};
+
+const LOST: [usize; 2] = [0, 1];
+
+/// These slots have been silent for long, and the others' history is borne out.
+fn without(slots: u8, lost: &[usize], seed: u64) -> World {
+    let mut world = World::running(slots, seed);
+    lost.iter().for_each(|&host| world.kill(host));
+    world.run(ms(12_000));
+    world.commit();
+    bear_out(&mut world);
+    world
+}
+
+fn bear_out(world: &mut World) {
+    for host in world.live() {
+        world.replica(host).set_borne_out(true);
+        world.replica(host).set_borne_out(false);
+    }
+}
+
+/// From their start until a commit.
+fn restart(world: &mut World, hosts: &[usize], down_for: Duration) -> Duration {
+    hosts.iter().for_each(|&host| world.kill(host));
+    world.run(down_for);
+    hosts.iter().for_each(|&host| world.restart(host));
+    world.commit()
+}
+
+fn is_unbroken(world: &mut World) -> bool {
+    let leader = world.leader().unwrap();
+    world.replica(leader).is_unbroken()
+}
+
+fn disks(world: &World, hosts: &[usize]) -> Vec<(usize, Image)> {
+    Vec::from_iter(hosts.iter().map(|&it| (it, world.hosts[it].disk.clone())))
+}
+
+fn go_back(world: &mut World, disks: Vec<(usize, Image)>) {
+    (disks.into_iter()).for_each(|(host, disk)| world.restart_from(host, disk));
+}
+
+#[track_caller]
+fn assert_waits_for(world: &mut World, host: usize, silent: &[u8]) {
+    world.run(ms(5000));
+    let blocked = world.replica(host).status().blocked;
+    assert_eq!(blocked, Some(Blocked::Silent(silent.into())));
+}
+
+#[test]
+fn any_that_are_left_can_restart_together() {
+    let cases: [(u8, &[usize], &[usize], bool); 9] = [
+        (5, &[0, 1], &[2, 3], true),
+        (5, &[2, 3], &[0, 1], true),
+        (5, &[0, 1], &[3, 4], true),
+        (5, &[4], &[2, 3], true),
+        (5, &[4], &[1, 2, 3], false),
+        (5, &[0, 1], &[2, 3, 4], false),
+        (5, &[4], &[0, 1, 2, 3], false),
+        (3, &[0], &[1], true),
+        (3, &[0], &[1, 2], false),
+    ];
+    for (slots, lost, restarted, have_survivors) in cases {
+        for (seed, down_for) in (0..).zip([0, 300, 2000, 14_000]) {
+            let mut world = without(slots, lost, seed);
+            let took = restart(&mut world, restarted, ms(down_for));
+            assert!(took < ms(1500), "{lost:?}, then {restarted:?}: {took:?}");
+            assert_eq!(is_unbroken(&mut world), have_survivors);
+            lost.iter().for_each(|&host| world.restart(host));
+            world.settle();
+            assert!(world.replica(0).status().off_duty.is_empty());
+        }
+    }
+}
+
+/// The world also fails on any message or record of the later format.
+#[test]
+fn before_the_raise_every_slot_stays_on_duty() {
+    for (slots, lost, restarted) in [(5, &LOST[..], &[2, 3][..]), (3, &[0], &[1])] {
+        let mut world = World::raised_at(usize::MAX, slots, 0);
+        world.settle();
+        lost.iter().for_each(|&host| world.crash(host));
+        world.run(ms(12_000));
+        bear_out(&mut world);
+        restarted.iter().for_each(|&host| world.restart(host));
+        let silent = Vec::from_iter(lost.iter().map(|&it| it as u8));
+        assert_waits_for(&mut world, 2, &silent);
+        lost.iter().for_each(|&host| world.restart(host));
+        world.settle();
+        assert!(!is_unbroken(&mut world));
+    }
+}
+
+#[test]
+fn a_slot_that_only_the_leader_misses_stays_on_duty() {
+    let mut world = World::running(3, 0);
+    let leader = world.leader().unwrap();
+    let (cut, third) = ((leader + 1) % 3, (leader + 2) % 3);
+    world.replica(third).set_bad_links(true);
+    world.weather.cuts = vec![(leader, cut), (cut, leader)];
+    world.run(ms(15_000));
+    assert_eq!(world.leader(), Some(leader));
+    world.kill(leader);
+    world.commit();
+}
+
+#[test]
+fn a_slot_that_returns_is_ready_only_once_another_can_be_lost() {
+    for (seed, next) in [(0, 1), (1, 2), (2, 1), (3, 2)] {
+        let mut world = without(3, &[0], seed);
+        // It then votes from the start.
+        if seed > 1 {
+            (1..3).for_each(|host| world.restart(host));
+        }
+        world.restart(0);
+        world.until(|world| world.replica(0).is_voting());
+        world.kill(next);
+        world.commit();
+    }
+}
+
+/// The price. The two that run may be clones, whose twins have started cold with the third.
+#[test]
+fn slots_that_return_stand_in_for_one_on_duty_only_once_the_admins_call_it_dead() {
+    for (slots, lost, dead) in [
+        (5, &LOST[..], vec![4]),
+        (5, &LOST, vec![2, 3]),
+        (3, &[0], vec![1]),
+    ] {
+        let mut world = without(slots, lost, 0);
+        dead.iter().for_each(|&it| world.kill(it.into()));
+        lost.iter().for_each(|&host| world.restart(host));
+        world.run(ms(2000));
+        world.confirm(0);
+        assert_waits_for(&mut world, 0, &dead);
+        assert!(world.is_waiting(0));
+        let leave = Authorisation {
+            dead,
+            ..Authorisation::default()
+        };
+        world.replica(0).authorise(leave).unwrap();
+        world.settle();
+        assert!(!is_unbroken(&mut world));
+    }
+}
+
+#[test]
+fn an_empty_disk_for_the_awaited_slot_ends_the_wait_too() {
+    let mut world = without(3, &[0], 0);
+    world.kill(1);
+    assert_waits_for(&mut world, 2, &[1]);
+    world.restart_from(1, Image::new());
+    world.settle();
+}
+
+#[test]
+fn the_dead_are_made_up_for_by_slots_that_are_off_duty() {
+    let mut world = without(5, &LOST, 0);
+    world.kill(4);
+    world.restart(3);
+    world.run(ms(1000));
+    let leave = Authorisation {
+        dead: vec![4],
+        ..Authorisation::default()
+    };
+    world.replica(2).authorise(leave).unwrap();
+    assert_waits_for(&mut world, 2, &[0, 1, 4]);
+    world.restart(0);
+    world.settle();
+}
+
+#[test]
+fn old_disks_from_when_slots_were_off_duty_start_nothing_once_those_have_returned() {
+    let mut world = without(5, &LOST, 0);
+    let old = disks(&world, &[2, 3]);
+    LOST.into_iter().for_each(|host| world.restart(host));
+    world.settle();
+    world.isolate(&[4]);
+    world.commit();
+    world.weather.cuts.clear();
+    world.isolate(&LOST);
+    go_back(&mut world, old);
+    assert_waits_for(&mut world, 4, &[0, 1]);
+    world.weather.cuts.clear();
+    world.settle();
+}
+
+/// The last honest slot has stored the others' return, and never heard that it was committed.
+#[test]
+fn a_shift_that_may_be_committed_makes_its_slots_needed() {
+    let mut world = without(5, &LOST, 0);
+    let old = disks(&world, &[2, 3]);
+    LOST.into_iter().for_each(|host| world.restart(host));
+    world.until(|world| !world.hosts[4].duty().is_settled());
+    world.hold(|_, to, _| to == 4);
+    world.run(ms(3000));
+    world.commit();
+    world.kill(4);
+    world.release();
+    world.isolate(&LOST);
+    go_back(&mut world, old);
+    world.restart(4);
+    assert_waits_for(&mut world, 4, &[0, 1]);
+    world.weather.cuts.clear();
+    world.settle();
+}
+
+/// The honest slot's reports are from before the others returned.
+#[test]
+fn the_answers_say_who_is_needed_whatever_the_reports_said() {
+    let mut world = without(3, &[0], 0);
+    let (old, stale) = (disks(&world, &[1]), world.hosts[2].duty());
+    world.restart(0);
+    world.settle();
+    world.isolate(&[2]);
+    world.commit();
+    world.weather.cuts.clear();
+    world.isolate(&[0]);
+    go_back(&mut world, old);
+    world.restart(2);
+    world.forge(move |body| {
+        if let Body::Pong { report, .. } = body {
+            report.duty = report.duty.take().map(|it| (it.0, stale.clone()));
+            report.stored = report.stored.map(|it| crate::Position { index: 1, ..it });
+        }
+    });
+    let answers = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counter = answers.clone();
+    world.hold(move |_, _, body| {
+        counter.update(|it| it + u32::from(matches!(body, Body::Reply(_, Reply::Promised { .. }))));
+        false
+    });
+    world.run(ms(5000));
+    assert!(answers.get() > 0 && world.role(1) == Role::Outside);
+}
+
+#[test]
+fn a_commit_is_on_most_slots_by_each_duty_that_may_hold() {
+    let set = |slots: &[u8]| SlotSet::from_iter(slots.iter().copied());
+    let shift = |off, dead| {
+        Some(Shift {
+            off: set(off),
+            dead: set(dead),
+        })
+    };
+    let mut duty = Duty::without(set(&[0, 1]));
+    duty.put(7, shift(&[3, 4], &[]));
+    assert!(!duty.is_met_by(set(&[2, 3, 4]), 5) && !duty.is_met_by(set(&[0, 1, 2, 3]), 5));
+    assert!(duty.is_met_by(SlotSet::all(5), 5) && duty.needed(5) == SlotSet::all(5));
+    duty.put(7, shift(&[], &[4]));
+    assert!(duty.is_met_by(set(&[0, 2, 3]), 5) && !duty.is_met_by(set(&[0, 1, 2]), 5));
+    duty.commit(7);
+    assert_eq!(duty, Duty::default());
+}
+
+/// Its first leader has no time to name the duty anew.
+#[test]
+fn a_new_group_inherits_the_duty() {
+    let mut world = without(3, &[0], 0);
+    world.restart(1);
+    let group = world.replica(2).group();
+    world.until(|world| world.replica(2).group() > group);
+    assert_eq!(world.replica(2).status().off_duty, [0]);
+}
+
+#[test]
+fn survivors_of_a_start_from_disks_count_only_once_it_is_borne_out() {
+    let mut world = without(5, &[4], 0);
+    restart(&mut world, &[1, 2, 3], ms(0));
+    restart(&mut world, &[2, 3], ms(0));
+    restart(&mut world, &[1, 2], ms(0));
+    assert!(!is_unbroken(&mut world));
+    // Only the first slot has run on throughout.
+    world.crash(1);
+    world.run(ms(4000));
+    restart(&mut world, &[2, 3], ms(0));
+    assert!(!is_unbroken(&mut world));
+    bear_out(&mut world);
+    for restarted in [[2, 3], [0, 2]] {
+        restart(&mut world, &restarted, ms(0));
+        assert!(is_unbroken(&mut world));
+    }
+}
+
+#[test]
+fn a_process_that_has_yet_to_vote_is_no_survivor() {
+    let mut world = without(3, &[0], 0);
+    world.restart(1);
+    bear_out(&mut world);
+    world.restart(2);
+    world.commit();
+    assert!(!is_unbroken(&mut world));
+}
+
+/// Another registry's disk stands for that of a history which was given up.
+#[test]
+fn a_survivor_vouches_for_no_other_history() {
+    let [mut world, mut other] = [0, 1].map(|seed| {
+        let mut world = World::new(3, seed);
+        world.run(ms(2000));
+        world.crash(0);
+        world.run(ms(4000));
+        world
+    });
+    for _ in 0..3 {
+        other.restart(1);
+        other.run(ms(3000));
+    }
+    bear_out(&mut world);
+    go_back(&mut world, disks(&other, &[1]));
+    world.commit();
+    assert!(!is_unbroken(&mut world));
+}
+
+#[test]
+fn a_survivor_that_a_later_group_takes_in_is_none_until_that_is_borne_out() {
+    let mut world = without(3, &[], 0);
+    world.isolate(&[0]);
+    world.run(ms(12_000));
+    restart(&mut world, &[1, 2], ms(0));
+    world.weather.cuts.clear();
+    world.until(|world| world.replica(0).group() == world.replica(1).group());
+    world.settle();
+    world.crash(1);
+    world.run(ms(4000));
+    restart(&mut world, &[2], ms(0));
+    assert!(!is_unbroken(&mut world));
+}
+
+/// Most slots go back twice, and the first time the third is cut off. It can't tell that from a quiet spell.
+#[test]
+#[should_panic(expected = "a commit is lost without a roll call")]
+fn known_issue_a_replica_that_runs_on_unheard_vouches_for_too_little() {
+    let mut world = without(3, &[0], 0);
+    let first = disks(&world, &[1, 2]);
+    world.restart(0);
+    world.run(ms(3000));
+    world.crash(2);
+    world.run(ms(4000));
+    bear_out(&mut world);
+    let second = disks(&world, &[1]);
+    world.isolate(&[0]);
+    go_back(&mut world, first);
+    world.commit();
+    world.kill(2);
+    go_back(&mut world, second);
+    world.weather.cuts.clear();
+    world.until(|world| world.replica(1).is_voting());
+    let is_whole = world.replica(1).machine().length == world.history.len();
+    assert!(
+        is_whole || !world.replica(1).is_unbroken(),
+        "a commit is lost without a roll call"
+    );
+}
+
+/// They vote from a cold start on, and the shift that puts them on duty never reaches the third slot.
+#[test]
+fn voters_that_are_off_duty_make_no_early_commit_and_no_stand() {
+    let mut world = without(3, &[0], 0);
+    (0..3).for_each(|host| world.restart(host));
+    world.until(|world| world.leader().is_some());
+    let leader = world.leader().unwrap();
+    world.kill(3 - leader);
+    assert_eq!(world.replica(0).voters(), 3);
+    let before = world.history.len();
+    world.hurries = true;
+    assert!(world.replica(0).stand().is_none() && world.propose(leader, 1, 0));
+    world.run(ms(3000));
+    assert_eq!(world.history.len(), before);
+}
