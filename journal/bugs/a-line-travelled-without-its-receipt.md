@@ -34,3 +34,8 @@ At format 6 the answer has no room for a receipt. A true admin who took office t
 Both expected failures are plain tests now. `forgotten_admins.rs` takes the three mended ways on real processes, and `a_set_in_a_replicas_folder_counts_only_with_its_receipt` has the third bug.
 
 The simulator's heirs get their line even if the order had no answer, which the command never does. Its oracle excused a refusal whenever the registry was not in doubt, receipt or not. It now excuses one only if the heirs have no receipt, in doubt or not.
+
+## What a tester found
+- **A host could spoil receipts.** A replica passed on its folder's receipts unchecked, and the command kept them in place of its own. One flipped bit took an admin's receipt away, and 12,000 false ones made her profile too large to read. A replica now verifies them as it starts. Its code is trusted, so the command need not do so again.
+- **The oracle excused itself,** since a registry that sent no receipt left the heirs without one. It now demands one with each finished `admin set`.
+- **That `recover` needs no receipt is a choice, and no limit.** It keeps admins of format 6 from being locked out, and lets a set that was only signed take office. That is a known issue.

@@ -58,7 +58,7 @@ pub(crate) struct Desk {
     pub challenge: Nonce,
     /// The changes of admins that this replica's folder remembers, verified.
     pub remembered: Vec<Succession>,
-    /// For those. Each is checked when it is used.
+    /// For those, verified too.
     pub receipts: Receipts,
     open_root: later_roots::Opener,
     keeper_key: Option<UnsealKey>,

@@ -14,7 +14,8 @@ impl Registry {
     ) -> Self {
         if self.trust.admins_after(successions).is_ok() {
             self.desk.remembered = successions.to_vec();
-            self.desk.receipts.clone_from(receipts);
+            // † Admins keep those that a replica passes on, in place of their own.
+            self.desk.receipts = receipts.verified(successions, &self.trust);
         }
         let (former, view) = (roots.former_replicas.clone(), &self.group.machine().view);
         self.fellows.remember(replicas.to_vec(), former, view);

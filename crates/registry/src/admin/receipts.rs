@@ -36,6 +36,13 @@ impl Receipts {
         self.0.extend(other.0.clone());
     }
 
+    /// Those that are the registry's, for a set of this line.
+    pub(crate) fn verified(&self, line: &[Succession], trust: &TrustRoot) -> Self {
+        let shown = line.iter().filter(|it| self.show(&it.admins, trust));
+        let sets = shown.map(|it| it.admins.hash());
+        Self(sets.map(|set| (set, self.0[&set])).collect())
+    }
+
     pub fn show(&self, admins: &AdminSet, trust: &TrustRoot) -> bool {
         let (set, cluster) = (admins.hash(), trust.cluster());
         (self.0.get(&set))

@@ -30,6 +30,7 @@ mod proofs;
 mod proposals;
 mod raised;
 mod reboots;
+mod receipts;
 mod recovery;
 mod registration;
 mod rehearsals;

@@ -37,7 +37,7 @@ pub fn refusal(world: &mut World, order: &Endorsed<Order>) -> Option<String> {
     }
 }
 
-fn succession(world: &World, keys: Vec<PublicKey>) -> Succession {
+pub fn succession(world: &World, keys: Vec<PublicKey>) -> Succession {
     let admins = world.view().next_admins(keys, 2);
     let signatures = world.keys.endorse(admins.clone()).signatures;
     Succession { admins, signatures }

@@ -130,6 +130,13 @@ impl Stage {
             tracing::info!("the registry answers {answer:?}");
             match answer {
                 Some(Answer::Done { epoch, receipts }) => {
+                    if let Action::ReplaceAdmins(next) = &order.statement.action {
+                        require!(
+                            P3Sealed,
+                            receipts.show(&next.admins, &self.world.keys.trust),
+                            "new admins get no receipt"
+                        );
+                    }
                     self.office.teams[team].logbook.receipts.include(&receipts);
                     if let Action::Restore(Revocation::Node(node)) = order.statement.action {
                         self.world.forks().node_is_restored(node, epoch);
