@@ -34,11 +34,12 @@ impl Fields {
     pub fn parse(head: &Parts, body: &[u8]) -> Result<Self, Failure> {
         let kind = head.headers.get(CONTENT_TYPE).map(|it| it.as_bytes());
         let says_form = kind.is_some_and(|it| it.starts_with(b"application/x-www-form-urlencoded"));
-        let document = match without_bom(body).trim_ascii() {
+        let body = without_bom(body);
+        let document = match body.trim_ascii() {
             // `vault write -f` sends `null`.
             b"" | b"null" => Some(Document::new()),
             // `curl -d` calls JSON a form too.
-            form @ [first, ..] if says_form && !b"{[\"'".contains(first) => from_form(form),
+            [first, ..] if says_form && !b"{[\"'".contains(first) => from_form(body),
             json => serde_json::from_slice(json).ok(),
         };
         (document.map(Self)).ok_or_else(|| invalid("the body must be one JSON object, in UTF-8"))
@@ -214,5 +215,20 @@ fn is_blank(value: &Value) -> bool {
 }
 
 fn number(value: &Value) -> Option<u64> {
-    value.as_u64().or_else(|| value.as_str()?.parse().ok())
+    // Vault reads "010" as octal.
+    let decimal = value
+        .as_str()
+        .filter(|it| *it == "0" || !it.starts_with('0'));
+    value.as_u64().or_else(|| decimal?.parse().ok())
+}
+
+#[test]
+fn a_form_is_read_as_vault_reads_it_or_refused() {
+    let request =
+        hyper::Request::post("/").header(CONTENT_TYPE, "application/x-www-form-urlencoded");
+    let (head, ()) = request.body(()).unwrap().into_parts();
+    let mut fields = Fields::parse(&head, b"pem=abc \n").ok().unwrap();
+    assert_eq!(fields.take("pem").unwrap().get(), r#""abc \n""#);
+    let numbers = ["0", "10", "010"].map(|it| number(&it.into()));
+    assert_eq!(numbers, [Some(0), Some(10), None]);
 }
