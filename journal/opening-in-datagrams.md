@@ -37,7 +37,16 @@ So one trip wins only for a client with a lease and no session at that node. At 
 10,000 openings a second. **So the chosen design misses the aim's letter.** Its first request leaves after one round trip, and is answered after two.
 
 ### Costs
-They are not measured yet, so the choice rests on the trips and the properties. By count, HPKE takes four datagrams and TLS six.
+**Neither design has been timed,** since losses of data were still being mended. So the choice rests on the trips and the properties, and the program that would time both is still to be run.
+
+| To the first answer | Round trips | Packets | The node's public-key work, besides the certificate and the client's signature |
+|---|---|---|---|
+| TLS over TCP, as today | 3 | 14 in an earlier trial, and 3 more to prove the path | An X25519 key and exchange, an encapsulation, a signature |
+| TLS in datagrams | 2 | 6, by count | The same |
+| Two HPKE contexts | 1 | 4 by count, and 1 to prove the address | An X25519 key and two exchanges, an encapsulation |
+
+I expect their CPU time to be close. That trial had 449 to 512 µs for a bare node's TLS over TCP, and 348 to 351 for a one-trip opening. It did not tell TCP's part from TLS's.
+If HPKE's proves far below TLS's in datagrams, weigh the two again.
 
 ### What one trip would have given up
 - **The first request's secrecy.** Its path and context would be under X25519 alone, and a key that lasts the boot. Whoever later reads that node's memory has the master secret too, and so the first *answer*, however that was sealed.
@@ -87,17 +96,27 @@ That is two trips and the plea's round. At format 6 the client shows its certifi
 It has no login, and a flight is one message. It is safe in 17 million states, and has a counterexample without each of its [eleven rules](../docs/evidence/models.md#what-each-rule-prevents).
 
 ## What is built
-Nothing but the model, so far.
+These commits are beside the product, each on the one before. No client uses them.
+
+| Commit | Holds | Checked |
+|---|---|---|
+| 86911531 | The carrier without I/O, in `core/frames/datagram/opening`: the pieces, the client's `Knock` and the node's `Lobby`. Ten unit tests, three mutations, and the fuzz target `opening` | The fuzz target passes its brief run. **The unit tests and the mutations have never run** |
+| eba512c3 | The node's side: `front/datagrams/openings.rs` and `front/tls/flights.rs`. It shares the door, the verifier and the first hints with connections | Seven new tests pass on a real client port, with real TLS and UDP, as do the port's other rule tests. None has been seen to fail, and all have one thread |
+| ebdb687b | `testing/openings`, which times TLS over TCP, TLS in datagrams and **the HPKE rival** | It passed clippy before its files were split, and **has never run**. It is not meant to land |
+
+Those seven show a first key in the second trip, a lease that is fetched from the hello on, and a welcome no longer than its hello. They also show that a recorded finish, one from another address, a wrong key and an unlisted CA get no session.
+The carrier has no cryptography, so it has no known answers but its own bytes.
 
 ### Left, in this order
-1. **A review by someone else,** against RFC 8446 and rustls's source. It is owed before any of this lands.
+1. **Run what has not run.** The timing needs a network namespace of its own: `cargo build --release -p kedge-openings`, and then `unshare -n sh -c 'ip link set lo up; target/release/openings'`.
+   Then **a review by someone else,** against RFC 8446 and rustls's source. It is owed before any of this lands.
 2. **The client.** `Connection::dial` opens in datagrams unless a stream is needed, and returns with the welcome. The first flush makes the finish. Until the node is heard, each repeat sends the finish and then the requests in the session,
    and the session's reset is ignored, since a request can overtake the finish. It dials if it is declined, or hears nothing in two tries, and remembers blocked UDP for all its nodes.
    A seed's link needs a way to a stream before it has a roster, and the hint that names the app can now be lost.
 3. **The simulator's nodes,** which hand the client a pipe and keys today. Then the kernel's filter, and a flood beside settled clients on real processes.
 4. **One spare.** A second node at home can be opened when it is needed.
-5. **The login,** and then the runs with real round trips and a limit on packets. No gain in late requests, or in a new client's whole cost, is shown yet.
-6. **The deletions,** each after a run without it.
+5. **The login,** of which nothing is built, and then the runs with real round trips and a limit on packets. No gain in late requests, or in a new client's whole cost, is shown yet.
+6. **The deletions,** each after a run without it, and the manual's pages on datagrams, logins and fuzzing.
 
 | To delete | Lines | Since |
 |---|---|---|
