@@ -114,6 +114,11 @@ impl Mounts {
         Ok(())
     }
 
+    /// Returns those that `other` lacks.
+    pub fn keep_only(&mut self, other: &Self) -> Vec<Mount> {
+        self.0.extract_if(.., |it| !other.0.contains(it)).collect()
+    }
+
     pub fn all(&self) -> &[Mount] {
         &self.0
     }

@@ -28,6 +28,7 @@ impl Policy {
         }
         taken.extend(self.narrow_apps_as(later));
         taken.extend(self.retire_as(later));
+        taken.extend(self.narrow_vault_port_as(later));
         let apps = self.apps.iter().filter(|(name, app)| {
             !app.revoked && later.apps.get(*name).is_some_and(|it| it.revoked)
         });
@@ -115,6 +116,22 @@ impl Policy {
             Some((name, _)) => format!("the clients of app {name}"),
             None => "the clients that go by a URI or a serial number".into(),
         }
+    }
+
+    fn narrow_vault_port_as(&mut self, later: &Self) -> Vec<String> {
+        let Some((own, theirs)) = self.vault.as_mut().zip(later.vault.as_ref()) else {
+            return Vec::new();
+        };
+        let gone = own.mounts.keep_only(&theirs.mounts);
+        let mut taken = Vec::from_iter(
+            gone.iter()
+                .map(|it| format!("the mount {it} of Vault's port")),
+        );
+        if theirs.lifetime_s < own.lifetime_s {
+            own.lifetime_s = theirs.lifetime_s;
+            taken.push("the longer lifetime of Vault's tokens".into());
+        }
+        taken
     }
 
     /// Only a listing keeps a revoked intermediate's clients from its root, and an issuer's from its other names.

@@ -33,6 +33,7 @@ pub struct Confirmed {
     waiting: VecDeque<Part>,
     released: Bytes,
     has_ended: bool,
+    has_dropped_bytes: bool,
     pub shared: Arc<Mutex<Shared>>,
 }
 
@@ -58,12 +59,21 @@ impl Confirmed {
             waiting: VecDeque::new(),
             released: Bytes::new(),
             has_ended: false,
+            has_dropped_bytes: false,
             shared: Arc::default(),
         }
     }
 
     pub fn confirm_from_now_on(&mut self, lane: Arc<Lane>) {
         self.lane = Some(lane);
+    }
+
+    fn for_writing(&mut self) -> io::Result<Pin<&mut Socket>> {
+        // † Any answer would be to a request that this node has cut short, and so blame its sender.
+        if self.has_dropped_bytes {
+            return Err(io::ErrorKind::NotConnected.into());
+        }
+        Ok(Pin::new(&mut self.socket))
     }
 
     fn take_arrivals(&mut self, lane: Arc<Lane>, cx: &mut Context<'_>) -> io::Result<()> {
@@ -124,6 +134,7 @@ impl AsyncRead for Confirmed {
             let bytes = self.waiting.pop_front().expect("it was just polled").bytes;
             if confirmed.is_err() {
                 (self.waiting, self.has_ended) = (VecDeque::new(), true);
+                self.has_dropped_bytes = true;
             }
             self.shared.lock().ticket = confirmed?;
             self.released = bytes;
@@ -141,7 +152,7 @@ impl AsyncWrite for Confirmed {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(cx, bytes)
+        self.for_writing()?.poll_write(cx, bytes)
     }
 
     fn poll_write_vectored(
@@ -149,7 +160,7 @@ impl AsyncWrite for Confirmed {
         cx: &mut Context<'_>,
         buffers: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(cx, buffers)
+        self.for_writing()?.poll_write_vectored(cx, buffers)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -148,6 +148,48 @@ fn a_node_that_the_registry_no_longer_confirms_reads_no_token_even_on_an_old_con
 }
 
 #[test]
+fn a_body_whose_confirm_fails_gets_no_answer() {
+    let mut port = opened();
+    let token = signed(&bearer(&port), 2);
+    let mut stream = connected(&mut port, &token);
+    let head = format!("{LOG_IN} HTTP/1.1\r\nHost: kedge\r\nContent-Length: 2\r\n\r\n");
+    stream.get_mut().write_all(head.as_bytes()).unwrap();
+    port.grant_confirm();
+    stream.get_mut().write_all(b"{}").unwrap();
+    let Request::Confirm { token, .. } = port.next_request() else {
+        panic!("the body was read at once")
+    };
+    let result = Err(Refusal::NoRegistry);
+    port.front.reply(Reply::Confirmed { token, result });
+    assert_eq!(answer(&mut stream), "");
+}
+
+/// If the replicas' disks go back now, nothing shows that they have. No block follows here, and no view is saved.
+#[test]
+#[should_panic(expected = "only its memory has the end")]
+fn known_issue_a_token_is_said_to_have_ended_before_a_nodes_disk_shows_it() {
+    let mut port = opened();
+    let bearer = bearer(&port);
+    let token = signed(&bearer, 2);
+    let mut stream = connected(&mut port, &token);
+    send(
+        &mut stream,
+        "POST /v1/auth/token/revoke-self",
+        token.expose(),
+    );
+    let id = loop {
+        match port.next_request() {
+            Request::Petition(id, _) => break id,
+            confirm => port.grant(confirm),
+        }
+    };
+    port.script.change(ending(&bearer));
+    port.front.ruled(id, kedge_core::login::Ruling::LoggingOut);
+    let answer = port.while_confirming(|| answer(&mut stream));
+    assert!(!answer.contains("204"), "only its memory has the end");
+}
+
+#[test]
 fn a_read_waits_for_one_confirm() {
     let mut port = opened();
     let token = signed(&bearer(&port), 2);

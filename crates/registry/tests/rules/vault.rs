@@ -80,3 +80,25 @@ fn neither_a_recovery_nor_a_restore_opens_the_port_again_or_keeps_a_token() {
     };
     assert_ne!(next_era.token_series(), opened.token_series());
 }
+
+#[test]
+fn a_restore_keeps_only_the_mounts_and_the_lifetime_that_the_admins_have_left() {
+    let terms = |lifetime_s, mount: &str| VaultTerms {
+        lifetime_s,
+        mounts: Mounts::new(vec![mount.parse().unwrap()]).unwrap(),
+    };
+    let mut world = World::serving(3);
+    world.must(Action::OpenVaultPort(terms(900, "secret=kv2")));
+    let backup = world.view().policy.clone();
+    for (lifetime_s, mount, kept, taken) in [
+        (3600, "secret=kv2", (900, "secret=kv2 transit=transit"), 0),
+        (60, "secret=kv2:public", (60, "transit=transit"), 2),
+    ] {
+        world.must(Action::OpenVaultPort(terms(lifetime_s, mount)));
+        let mut restored = (*backup).clone();
+        let said = restored.cut_off_as(&world.view().policy, Default::default());
+        let left = restored.vault.unwrap();
+        assert_eq!((left.lifetime_s, &left.mounts.to_string()[..]), kept);
+        assert_eq!(said.len(), taken, "{said:?}");
+    }
+}
