@@ -18,8 +18,8 @@ A cold start or a plain recovery passes the member if those are no higher than w
 | The disk | A cold start |
 |---|---|
 | Is emptied, or has damage that reads without an error | Goes on, as before: the store opens |
-| Has a bad sector in its index, can't be synced, or reads as zeros throughout | Goes on: the log can be read |
-| Gives read errors in that log | Serves derives, and waits. `status` names the node, and says to mend its disk or to sign `node remove --accept-loss` |
+| Has a bad sector in its index, or can't be synced | Goes on: the log can be read |
+| Gives read errors in that log, or only zeros | Serves derives, and waits. `status` names the node, and says to mend its disk or to sign `node remove --accept-loss` |
 
 | Other option | Why not |
 |---|---|
@@ -34,3 +34,6 @@ A plain recovery now waits for a member's disk however slow it is, as a cold sta
 **Format 6.** The roll call's bound travels in a field that 0.6.0 ignores from an unchecked node. A recovery needs two new fields, so at format 6 a fenced node still goes on after two minutes.
 
 **Tests.** The simulator's `scripts/unreadable.rs` and the registry's `roll.rs`. A test in `absent.rs` had demanded reads beside an unreadable log. It now demands derives, and no reads.
+
+**Zeros.** The first fix passed a log that reads as zeros throughout, and had a test that demanded it. A tester then lost a write on real processes, 2 runs of 2, with a disk that gave zeros for 12 s. The store itself takes that for storage that is away, so the look at the log now does too, and that test's case demands the wait.
+A log that is zeros for good then holds up a cold start until its `data/` is emptied. What no node can tell from damage or an old disk stays a limit: a volume that shows an empty folder, an older copy, or wrong bytes in part of the log, and later the true ones.

@@ -20,3 +20,5 @@
 | `capabilities-self` | Still refused, now with the name of `kedge app can`. No node tells a client its rights. Answering "all" would be wrong for any role, and trying the request can't test a write |
 
 **Test.** `python/tests/test_vault_clients.py`, against the real Vault.
+
+**Two differences that a tester found.** A form's last value lost its trailing white space, since the body was trimmed to tell JSON from a form. And `"010"` was 10, where Vault has 8: it is now refused.

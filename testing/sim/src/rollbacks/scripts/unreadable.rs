@@ -30,6 +30,16 @@ impl Stage {
         sound
     }
 
+    /// The same, with zeros for all of its store.
+    fn garble(&mut self, machine: MachineId) -> MemDisk {
+        let disk = &self.world.machines[machine].disk;
+        let sound = disk.after_power_loss();
+        (disk.contents().into_iter())
+            .filter(|it| it.0.contains("-v1-"))
+            .for_each(|(name, bytes)| disk.plant(&name, vec![0; bytes.len()]));
+        sound
+    }
+
     fn says(&mut self, words: &str) -> Checked {
         assert!(self.follow_status(SECOND)?.is_none());
         let said = &self.office.incident.last_status;
@@ -38,7 +48,7 @@ impl Stage {
     }
 }
 
-fn waits_for_the_only_holder(recovers: bool) -> Checked {
+fn waits_for_the_only_holder(recovers: bool, gives_zeros: bool) -> Checked {
     let mut stage = cluster(3, 0)?;
     let (write, behind) = stage.forget_an_anchor()?;
     stage.world.network.narrows = None;
@@ -49,7 +59,10 @@ fn waits_for_the_only_holder(recovers: bool) -> Checked {
         ..Lot::default()
     };
     stage.befall(holders[0], old);
-    let sound = stage.wear_out(holders[1], "log-");
+    let sound = match gives_zeros {
+        true => stage.garble(holders[1]),
+        false => stage.wear_out(holders[1], "log-"),
+    };
     stage.world.nodes().for_each(|it| stage.start(it));
     stage.pass(10 * SECOND)?;
     if recovers {
@@ -69,17 +82,40 @@ fn waits_for_the_only_holder(recovers: bool) -> Checked {
 
 #[test]
 fn a_cold_start_waits_for_a_log_that_cannot_be_read() -> Checked {
-    waits_for_the_only_holder(false)
+    waits_for_the_only_holder(false, false)
 }
 
 #[test]
 fn so_does_a_plain_recovery() -> Checked {
-    waits_for_the_only_holder(true)
+    waits_for_the_only_holder(true, false)
+}
+
+#[test]
+fn both_wait_for_a_log_that_reads_as_zeros() -> Checked {
+    waits_for_the_only_holder(false, true)?;
+    waits_for_the_only_holder(true, true)
+}
+
+#[test]
+fn emptying_a_disk_of_zeros_ends_that_wait() -> Checked {
+    let mut stage = cluster(3, 0)?;
+    let write = stage.write()?;
+    stage.pass(10 * SECOND)?;
+    stage.strike_as(0, "ooo ooo");
+    stage.garble(stage.world.nodes().start);
+    stage.strike_as(0, "... ...");
+    stage.pass(15 * SECOND)?;
+    stage.says("mend")?;
+    stage.strike_as(0, "... e..");
+    stage.pass(15 * SECOND)?;
+    assert!(stage.follow_status(SECOND)?.is_some());
+    assert_eq!(stage.count(ANY), 0);
+    stage.reads_back(write)
 }
 
 #[test]
 fn a_power_cut_does_not_wait_for_a_disk_that_can_hide_no_write() -> Checked {
-    for harm in ["index", "garbled", "read-only"] {
+    for harm in ["index", "read-only"] {
         let mut stage = cluster(3, 0)?;
         let machine = stage.world.nodes().start;
         let disk = stage.world.machines[machine].disk.clone();
@@ -87,10 +123,7 @@ fn a_power_cut_does_not_wait_for_a_disk_that_can_hide_no_write() -> Checked {
         stage.strike_as(0, "ooo ooo");
         match harm {
             "index" => drop(stage.wear_out(machine, "index")),
-            "read-only" => disk.set_syncs_fail(true),
-            _ => (disk.contents().into_iter())
-                .filter(|it| it.0.contains("-v1-"))
-                .for_each(|(name, bytes)| disk.plant(&name, vec![0; bytes.len()])),
+            _ => disk.set_syncs_fail(true),
         }
         stage.strike_as(0, "... ...");
         stage.pass(15 * SECOND)?;
