@@ -20,6 +20,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Restart the registry from untrusted disks](restart-the-registry-from-untrusted-disks.md)
 - [A region, and then a replica](a-region-and-then-a-replica.md)
 - [Slots on duty: a cold start that does not wait for the dead](slots-on-duty.md)
+- [Three seconds after a second region returns](three-seconds.md)
 - [Losing the leader's region](losing-the-leaders-region.md)
 - [When to end a term](ending-a-term.md)
 - [Back from an outage](back-from-an-outage.md)
@@ -888,6 +889,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Admins had no proof that they had taken office](bugs/heirs-had-no-receipt.md)
 - [A late Vault write undid what followed a repeat that looked different](bugs/a-repeat-was-built-from-another-read.md)
 - [A late `cancel` undid transit's delete](bugs/a-late-cancel-undid-a-transit-delete.md)
+- [A replica that was declared dead skipped the roll call](bugs/a-replica-declared-dead-skipped-the-roll.md)
 - [Two disaster seeds that stay open](bugs/two-disaster-seeds-that-stay-open.md)
 - [A call that the agent could not note entered the next app](bugs/an-unnoted-call-entered-the-next-app.md)
 - [The agent's file of calls trusted its path](bugs/the-file-of-calls-trusted-its-path.md)

@@ -1,5 +1,7 @@
 # Slots on duty: a cold start that does not wait for the dead
 
+**The skip of the roll call, below, [was taken out again](bugs/a-replica-declared-dead-skipped-the-roll.md).** The times here were measured with it. Commit 1dd3b341 has it, with the model `survivors`.
+
 ## The problem
 In a full-size run one region lost power, and later a second restarted. For 12 s most replicas and most key nodes ran, one region had never stopped, and nothing was served, since a cold start needed every slot.
 That made 2.5 million of the day's 5.5 million late requests. Had the first region stayed down, so would the cluster, until the admins signed. With three replicas, one that was down and one crash did the same.

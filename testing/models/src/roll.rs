@@ -24,10 +24,6 @@ pub enum Rule {
     AwaitStoredWrites,
     KeepTheMinimumsMajority,
     LowerMinimumIsStored,
-    /// Replicas that ran on stand in for the roll call only if their own branch was borne out.
-    OnlyBorneOutSurvive,
-    /// They do so for the branch that they begin, and not for one that begins from its disks.
-    EachBranchDecides,
     /// The last two are conditions of the guarantee, and no rules of the product.
     NoTwins,
     OnlyMembersOfThatMoment,
@@ -77,8 +73,6 @@ pub fn cases() -> Vec<Case> {
         needs(Rule::AwaitStoredWrites, three),
         needs(Rule::KeepTheMinimumsMajority, three),
         needs(Rule::LowerMinimumIsStored, three),
-        needs(Rule::OnlyBorneOutSurvive, size(3, 3, 1, 2)),
-        needs(Rule::EachBranchDecides, size(3, 3, 1, 2)),
         needs(Rule::NoTwins, three),
         needs(Rule::OnlyMembersOfThatMoment, size(4, 3, 2, 1)),
     ]
@@ -91,8 +85,6 @@ struct Registry {
     minimum: u8,
     /// The nodes whose seated process still runs.
     run_on: Set,
-    /// Its branch was begun by replicas that had run on. The model `survivors` shows that such a start loses nothing.
-    is_unbroken: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -136,7 +128,6 @@ pub enum Step {
     },
     CopyTheReplicas,
     RestartTheReplicas,
-    RestartBesideSurvivors,
     RollTheReplicasBack,
     Restart(u8),
     Empty(u8),
@@ -158,7 +149,6 @@ impl Model for Roll {
             members,
             minimum: FIRST_MINIMUM,
             run_on: members,
-            is_unbroken: false,
         };
         vec![State {
             registry,
@@ -167,14 +157,6 @@ impl Model for Roll {
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        let is_borne_out = !state.is_cold || state.registry.is_unbroken;
-        // By itself such a start changes nothing, so it is tried only with others.
-        if state.cold_starts < self.size.cold_starts
-            && self.size.cold_starts > 1
-            && (is_borne_out || !self.rules.on(Rule::OnlyBorneOutSurvive))
-        {
-            steps.push(Step::RestartBesideSurvivors);
-        }
         if state.is_cold {
             return self.cold_steps(state, steps);
         }
@@ -204,12 +186,8 @@ impl Model for Roll {
                 next.registry.minimum = 1;
             }
             Step::CopyTheReplicas => next.copy = Some(state.registry),
-            Step::RestartTheReplicas => next.start_cold(state.registry, false),
-            Step::RestartBesideSurvivors => next.start_cold(state.registry, true),
-            Step::RollTheReplicasBack => {
-                let is_inherited = !self.rules.on(Rule::EachBranchDecides);
-                next.start_cold(state.copy?, state.copy?.is_unbroken && is_inherited);
-            }
+            Step::RestartTheReplicas => next.start_cold(state.registry),
+            Step::RollTheReplicasBack => next.start_cold(state.copy?),
             Step::Restart(node) => next.restart(node),
             Step::Empty(node) => {
                 next.restart(node);
@@ -281,11 +259,7 @@ impl Roll {
             false => members,
         };
         for heard in content.subsets().filter(|it| it.is_majority_of(members)) {
-            let may_do = |it: &Set| {
-                *it == heard
-                    || state.registry.is_unbroken
-                    || !self.rules.on(Rule::AwaitStoredWrites)
-            };
+            let may_do = |it: &Set| *it == heard || !self.rules.on(Rule::AwaitStoredWrites);
             steps.extend(
                 heard
                     .subsets()
@@ -301,7 +275,6 @@ impl Roll {
         let (members, run_on) = (registry.members, heard.filter(is_unbroken));
         let are_too_few = 2 * members.minus(run_on).len() <= registry.minimum.min(members.len());
         !self.rules.on(Rule::CallTheRoll)
-            || registry.is_unbroken
             || (run_on.is_majority_of(members)
                 && (are_too_few || !self.rules.on(Rule::OthersAreTooFew)))
     }
@@ -342,14 +315,8 @@ impl State {
         self.acknowledged = self.acknowledged.union(write);
     }
 
-    fn start_cold(&mut self, registry: Registry, is_unbroken: bool) {
-        (self.registry, self.is_cold) = (
-            Registry {
-                is_unbroken,
-                ..registry
-            },
-            true,
-        );
+    fn start_cold(&mut self, registry: Registry) {
+        (self.registry, self.is_cold) = (registry, true);
         (self.has_skipped, self.loss) = (false, None);
         self.cold_starts += 1;
     }

@@ -1,4 +1,4 @@
-//! A cold start needs only the slots on duty, and knows when processes that ran on have every commit.
+//! A cold start needs only the slots on duty.
 
 use std::time::Duration;
 
@@ -14,21 +14,13 @@ use crate::{
 
 const LOST: [usize; 2] = [0, 1];
 
-/// These slots have been silent for long, and the others' history is borne out.
+/// These slots have been silent for long.
 fn without(slots: u8, lost: &[usize], seed: u64) -> World {
     let mut world = World::running(slots, seed);
     lost.iter().for_each(|&host| world.kill(host));
     world.run(ms(12_000));
     world.commit();
-    bear_out(&mut world);
     world
-}
-
-fn bear_out(world: &mut World) {
-    for host in world.live() {
-        world.replica(host).set_borne_out(true);
-        world.replica(host).set_borne_out(false);
-    }
 }
 
 /// From their start until a commit.
@@ -37,11 +29,6 @@ fn restart(world: &mut World, hosts: &[usize], down_for: Duration) -> Duration {
     world.run(down_for);
     hosts.iter().for_each(|&host| world.restart(host));
     world.commit()
-}
-
-fn is_unbroken(world: &mut World) -> bool {
-    let leader = world.leader().unwrap();
-    world.replica(leader).is_unbroken()
 }
 
 fn disks(world: &World, hosts: &[usize]) -> Vec<(usize, Image)> {
@@ -61,23 +48,22 @@ fn assert_waits_for(world: &mut World, host: usize, silent: &[u8]) {
 
 #[test]
 fn any_that_are_left_can_restart_together() {
-    let cases: [(u8, &[usize], &[usize], bool); 9] = [
-        (5, &[0, 1], &[2, 3], true),
-        (5, &[2, 3], &[0, 1], true),
-        (5, &[0, 1], &[3, 4], true),
-        (5, &[4], &[2, 3], true),
-        (5, &[4], &[1, 2, 3], false),
-        (5, &[0, 1], &[2, 3, 4], false),
-        (5, &[4], &[0, 1, 2, 3], false),
-        (3, &[0], &[1], true),
-        (3, &[0], &[1, 2], false),
+    let cases: [(u8, &[usize], &[usize]); 9] = [
+        (5, &[0, 1], &[2, 3]),
+        (5, &[2, 3], &[0, 1]),
+        (5, &[0, 1], &[3, 4]),
+        (5, &[4], &[2, 3]),
+        (5, &[4], &[1, 2, 3]),
+        (5, &[0, 1], &[2, 3, 4]),
+        (5, &[4], &[0, 1, 2, 3]),
+        (3, &[0], &[1]),
+        (3, &[0], &[1, 2]),
     ];
-    for (slots, lost, restarted, have_survivors) in cases {
+    for (slots, lost, restarted) in cases {
         for (seed, down_for) in (0..).zip([0, 300, 2000, 14_000]) {
             let mut world = without(slots, lost, seed);
             let took = restart(&mut world, restarted, ms(down_for));
             assert!(took < ms(1500), "{lost:?}, then {restarted:?}: {took:?}");
-            assert_eq!(is_unbroken(&mut world), have_survivors);
             lost.iter().for_each(|&host| world.restart(host));
             world.settle();
             assert!(world.replica(0).status().off_duty.is_empty());
@@ -93,13 +79,11 @@ fn before_the_raise_every_slot_stays_on_duty() {
         world.settle();
         lost.iter().for_each(|&host| world.crash(host));
         world.run(ms(12_000));
-        bear_out(&mut world);
         restarted.iter().for_each(|&host| world.restart(host));
         let silent = Vec::from_iter(lost.iter().map(|&it| it as u8));
         assert_waits_for(&mut world, 2, &silent);
         lost.iter().for_each(|&host| world.restart(host));
         world.settle();
-        assert!(!is_unbroken(&mut world));
     }
 }
 
@@ -152,7 +136,6 @@ fn slots_that_return_stand_in_for_one_on_duty_only_once_the_admins_call_it_dead(
         };
         world.replica(0).authorise(leave).unwrap();
         world.settle();
-        assert!(!is_unbroken(&mut world));
     }
 }
 
@@ -275,93 +258,28 @@ fn a_new_group_inherits_the_duty() {
     assert_eq!(world.replica(2).status().off_duty, [0]);
 }
 
+/// Most slots go back twice. The two that are cut off can't tell that from a quiet spell.
 #[test]
-fn survivors_of_a_start_from_disks_count_only_once_it_is_borne_out() {
-    let mut world = without(5, &[4], 0);
-    restart(&mut world, &[1, 2, 3], ms(0));
-    restart(&mut world, &[2, 3], ms(0));
-    restart(&mut world, &[1, 2], ms(0));
-    assert!(!is_unbroken(&mut world));
-    // Only the first slot has run on throughout.
-    world.crash(1);
-    world.run(ms(4000));
-    restart(&mut world, &[2, 3], ms(0));
-    assert!(!is_unbroken(&mut world));
-    bear_out(&mut world);
-    for restarted in [[2, 3], [0, 2]] {
-        restart(&mut world, &restarted, ms(0));
-        assert!(is_unbroken(&mut world));
-    }
-}
-
-#[test]
-fn a_process_that_has_yet_to_vote_is_no_survivor() {
-    let mut world = without(3, &[0], 0);
-    world.restart(1);
-    bear_out(&mut world);
-    world.restart(2);
-    world.commit();
-    assert!(!is_unbroken(&mut world));
-}
-
-/// Another registry's disk stands for that of a history which was given up.
-#[test]
-fn a_survivor_vouches_for_no_other_history() {
-    let [mut world, mut other] = [0, 1].map(|seed| {
-        let mut world = World::new(3, seed);
-        world.run(ms(2000));
-        world.crash(0);
-        world.run(ms(4000));
-        world
-    });
-    for _ in 0..3 {
-        other.restart(1);
-        other.run(ms(3000));
-    }
-    bear_out(&mut world);
-    go_back(&mut world, disks(&other, &[1]));
-    world.commit();
-    assert!(!is_unbroken(&mut world));
-}
-
-#[test]
-fn a_survivor_that_a_later_group_takes_in_is_none_until_that_is_borne_out() {
-    let mut world = without(3, &[], 0);
-    world.isolate(&[0]);
-    world.run(ms(12_000));
-    restart(&mut world, &[1, 2], ms(0));
-    world.weather.cuts.clear();
-    world.until(|world| world.replica(0).group() == world.replica(1).group());
-    world.settle();
-    world.crash(1);
-    world.run(ms(4000));
-    restart(&mut world, &[2], ms(0));
-    assert!(!is_unbroken(&mut world));
-}
-
-/// Most slots go back twice, and the first time the third is cut off. It can't tell that from a quiet spell.
-#[test]
-#[should_panic(expected = "a commit is lost without a roll call")]
-fn known_issue_a_replica_that_runs_on_unheard_vouches_for_too_little() {
-    let mut world = without(3, &[0], 0);
-    let first = disks(&world, &[1, 2]);
-    world.restart(0);
-    world.run(ms(3000));
-    world.crash(2);
-    world.run(ms(4000));
-    bear_out(&mut world);
-    let second = disks(&world, &[1]);
-    world.isolate(&[0]);
+#[should_panic(expected = "a commit is lost without a cold start")]
+fn known_issue_a_replica_that_runs_on_unheard_keeps_its_group_alive() {
+    let mut world = without(5, &[3, 4], 0);
+    let (first, group) = (disks(&world, &[0, 1, 2]), world.replica(2).group());
+    (3..5).for_each(|host| world.restart(host));
+    world.run(ms(6000));
+    LOST.into_iter().for_each(|host| world.crash(host));
+    world.run(ms(6000));
+    let second = disks(&world, &[2]);
+    world.isolate(&[3, 4]);
     go_back(&mut world, first);
     world.commit();
-    world.kill(2);
+    LOST.into_iter().for_each(|host| world.kill(host));
     go_back(&mut world, second);
     world.weather.cuts.clear();
-    world.until(|world| world.replica(1).is_voting());
-    let is_whole = world.replica(1).machine().length == world.history.len();
+    world.until(|world| world.replica(2).is_voting());
+    let is_whole = world.replica(2).machine().length == world.history.len();
     assert!(
-        is_whole || !world.replica(1).is_unbroken(),
-        "a commit is lost without a roll call"
+        is_whole || world.replica(2).group() != group,
+        "a commit is lost without a cold start"
     );
 }
 

@@ -322,8 +322,7 @@ impl Leader {
     }
 
     fn branch(&mut self, cx: &Context) -> Option<Command> {
-        let (leap, cause) = new_branch(cx, &mut self.rng)?;
-        Some(Command::Branch(leap, cause, cx.group.is_unbroken()))
+        new_branch(cx, &mut self.rng).map(|(leap, cause)| Command::Branch(leap, cause))
     }
 
     fn note_parting_heads(&mut self, cx: &Context) {

@@ -51,9 +51,6 @@ pub(crate) struct Descent {
     /// See [`State::has_passed_over`].
     #[serde(with = "kedge_core::format::since_6")]
     pub passed_over: BTreeSet<NodeId>,
-    /// Replicas that had run on began the present branch, and one of them had every commit.
-    #[serde(with = "kedge_core::format::since_7")]
-    is_unbroken: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -98,7 +95,7 @@ impl State {
 
     /// Whether the registry may have gone back, so that the members must be heard, and their stored writes kept.
     pub fn needs_roll_call(&self) -> bool {
-        self.is_on_probation() && !self.descent.is_unbroken
+        self.is_on_probation()
     }
 
     /// Whether a leader of release 0.6.0 has let reads begin without this member's word, on this probation. What it has
@@ -131,12 +128,10 @@ impl State {
         self.is_on_probation() && self.is_open() && !is_allowed && !self.names_heirs(action)
     }
 
-    pub(super) fn start_group(&mut self, leap: Leap, cause: Cause, is_unbroken: bool) {
+    pub(super) fn start_group(&mut self, leap: Leap, cause: Cause) {
         if !self.needs_branch(Some(leap.group)) {
             return;
         }
-        // † What this state says is of the last start, and it may have come from an old disk since.
-        self.descent.is_unbroken = is_unbroken;
         if !self.view.secret.is_anchored() {
             self.descent.group = Some(leap.group);
             // † A history that the disks have lost may have anchored the claimed secret, and gone on to write.

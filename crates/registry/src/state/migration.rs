@@ -57,7 +57,7 @@ impl State {
             return;
         }
         // † The disks may have gone back, so the next epoch may be one that key nodes know for something else.
-        self.with_new_numbers(|it| it.start_group(leap, cause, false));
+        self.with_new_numbers(|it| it.start_group(leap, cause));
         self.raise(Format::OLDEST);
         self.date_dismissals();
         self.is_migrated = true;

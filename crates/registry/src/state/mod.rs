@@ -170,12 +170,7 @@ pub(crate) enum Command {
     Generation(u32, Hash),
     Roots(Box<kedge_core::roots::RootChange>),
     /// The first of each new group.
-    /// The flag says that replicas which had run on formed it.
-    Branch(
-        Leap,
-        Cause,
-        #[serde(with = "kedge_core::format::since_7")] bool,
-    ),
+    Branch(Leap, Cause),
     Object(NodeId, Mark),
     /// Ends this term, and lets reads begin without these members' stored writes.
     PassOver(
@@ -327,9 +322,7 @@ impl State {
             Command::Object(node, seen) => self.object(node, seen),
             Command::Migrate(leap, cause) => self.migrate(leap, cause),
             _ if !self.is_open() => {}
-            Command::Branch(leap, cause, is_unbroken) => {
-                self.with_new_numbers(|it| it.start_group(leap, cause, is_unbroken))
-            }
+            Command::Branch(leap, cause) => self.with_new_numbers(|it| it.start_group(leap, cause)),
             Command::Term { after, sequencer } => self.grant(after, sequencer),
             Command::PassOver(term, members) => self.pass_over(term, members),
             Command::Claim(from, hash) => self.claim(from, hash),

@@ -1,11 +1,8 @@
-//! Cold starts without the slots that are off duty, and when replicas that ran on stand in for the roll call.
+//! Cold starts without the slots that are off duty.
 
 use kedge_core::format::Format;
 
-use crate::{
-    recovery::{await_done, disks},
-    world::World,
-};
+use crate::{recovery::await_done, world::World};
 
 /// Two replicas and one of three members have been dead for a while.
 fn without_a_region(format: Format) -> World {
@@ -38,13 +35,18 @@ fn blocked(world: &mut World, slot: usize) -> String {
     world.process(slot).unwrap().status().blocked.unwrap()
 }
 
+/// For all that it knows, the admins have declared it dead meanwhile, and that member has stored later writes.
 #[test]
-fn one_replica_that_ran_on_stands_in_for_a_dead_member() {
+fn a_replica_that_ran_on_does_not_stand_in_for_a_dead_member() {
     let mut world = without_a_region(Format::NEWEST);
-    for slots in [[2, 3], [3, 4], [2, 4]] {
-        restart(&mut world, &slots);
+    restart(&mut world, &[2, 3]);
+    waits_for_the_dead_member(&mut world);
+    world.excuse_the_absent();
+    for slots in [[3, 4], [2, 4]] {
         world.await_anchors(3000);
+        restart(&mut world, &slots);
     }
+    world.await_anchors(3000);
 }
 
 #[test]
@@ -63,37 +65,6 @@ fn one_of_three_can_crash_while_another_is_down() {
     world.run(15_000);
     restart(&mut world, &[1]);
     world.await_anchors(3000);
-}
-
-#[test]
-fn the_disks_of_such_a_start_call_the_roll_again() {
-    let mut world = without_a_region(Format::NEWEST);
-    restart(&mut world, &[2, 3]);
-    world.await_anchors(3000);
-    let old = disks(&world);
-    world.run(1000);
-    (2..5).for_each(|slot| world.kill_replica(slot));
-    (2..5).for_each(|slot| world.replicas[slot].disk.clone_from(&old[slot]));
-    world.stop_nodes([0, 1]);
-    (2..5).for_each(|slot| world.start_replica(slot));
-    world.run(5000);
-    assert_eq!(world.status().awaited().len(), 3);
-}
-
-/// At some of these moments an anchor is under way, which the new group applies before its branch.
-#[test]
-fn a_replica_that_has_run_on_only_since_a_doubtful_start_ends_no_roll_call() {
-    for moment in (1000..1200).step_by(40) {
-        let mut world = World::serving(3);
-        world.stop_nodes([2]);
-        world.run(moment);
-        restart(&mut world, &[2, 3, 4]);
-        waits_for_the_dead_member(&mut world);
-        (3..5).for_each(|slot| world.kill_replica(slot));
-        world.run(15_000);
-        restart(&mut world, &[1, 2]);
-        waits_for_the_dead_member(&mut world);
-    }
 }
 
 #[test]
