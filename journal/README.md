@@ -196,7 +196,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Leads on secrets, keys and backups](leads-on-secrets-and-keys.md)
 - [Checks and promises that changed since 0.5.0](checks-changed-since-0.5.0.md)
 - [Mending 0.5.0: what the fixes broke, what they cost, and what is open](mending-0.5.0.md)
-- [Mending 0.6.0: what is fixed, what is open, and what to take first](mending-0.6.0.md)
+- [Mending 0.6.0: the cases, the testers and the changed checks](mending-0.6.0.md)
+- [Toward 0.7.0: what is open, what waits in the history, and what to take first](toward-0.7.0.md)
 - [Progress while faults last](progress-while-faults-last.md)
 - [Checking what clients are told](true-answers.md)
 - [Rights' lives](rights-lives.md)

@@ -24,13 +24,15 @@ Most needed more than a review. The restore's patch missed mappings, keepers and
 
 The last ran 246 cold starts under load, with about 87,000 acknowledged writes, and 25 migrations with kills, and saw nothing else wrong. It did not try full disks, slow syncs or the loss of unsynced writes. No tester has seen any of the mends.
 
-## Take these first
+## What was open after those
+[The next page](toward-0.7.0.md) has what is open now.
+
 1. Mended: [a recovery preferred a partial copy](bugs/a-recovery-prefers-a-partial-copy.md). Its review found [one more loss](bugs/a-dropped-write-outranked-the-next-term.md).
 2. Mended: [a member whose log could not be read](bugs/an-unreadable-log-was-given-up.md).
 3. Mended: [an emptied disk spoke for a process that had run on](bugs/an-emptied-disk-disproved-a-tail.md).
 4. Mended: [a holder that had restarted held up every term](bugs/a-restarted-holder-held-up-the-excuse.md).
-5. A lower minimum that a plain recovery adopts: see [the guarantee](the-guarantee.md).
-6. Three [proofs of limits](bugs/three-limits-of-access.md) did not hold, and each has a design: heirs, the second restore, and [a former replica's proof](signed-evidence.md). So has [the forgotten root](bugs/a-forgotten-root-takes-audit-records.md).
+5. Mended: [a lower minimum that a recovery adopted](bugs/a-recovery-adopted-a-lower-minimum.md).
+6. Of the rejected proofs, [heirs](bugs/a-line-travelled-without-its-receipt.md) and [the forgotten root](bugs/a-forgotten-root-takes-audit-records.md) are mended. [The second restore](bugs/a-restore-asked-only-one-note.md) and [the import](bugs/keys-that-0.5.0-destroyed.md) are narrowed, and a second model accepted the proofs of what is left. [A former replica's proof](signed-evidence.md) is open.
 7. [The long runs](long-runs-before-0.7.0.md) fell short, and have none of the last changes to cold starts and recoveries. On a3a0cd35 they reached 4,000 disasters and 12,000 ordinary seeds. Seed 2112515 failed as 2101232 did. Both pass on 93fa545f, where they may have been dealt anew.
 
 ## Changed checks
