@@ -116,13 +116,11 @@ impl Apps {
             (older.leaves.get(older.leaf_of(name))).is_none_or(|it| it.apps != leaf.apps)
         };
         let leaves = self.leaves[first..].iter().filter(is_new);
-        let owners = leaves
-            .flat_map(|leaf| leaf.apps.iter())
-            .filter(|(name, app)| {
-                last.is_none_or(|(owner, _)| *name >= owner)
-                    && !app.shares.is_empty()
-                    && older.get(*name).is_none_or(|it| it.shares != app.shares)
-            });
+        let from = last.map_or(Bound::Unbounded, |it| Bound::Included(&it.0));
+        let apps = leaves.flat_map(|leaf| leaf.apps.range::<AppName, _>((from, Bound::Unbounded)));
+        let owners = apps.filter(|(name, app)| {
+            !app.shares.is_empty() && older.get(*name).is_none_or(|it| it.shares != app.shares)
+        });
         let shares = owners.flat_map(|(owner, app)| {
             let from = last.filter(|it| it.0 == *owner);
             let from = from.map_or(Bound::Unbounded, |it| Bound::Excluded(&it.1));

@@ -71,7 +71,8 @@ impl Draft {
             if shares.is_empty() {
                 return;
             }
-            look_ups += shares.len();
+            // Finding its place takes a walk as long as many look-ups.
+            look_ups += MAX_A_BLOCK;
             for (owner, reader) in shares {
                 let reader = apps.get(&reader);
                 let reader = reader.filter(|it| it.fate != Fate::Destroyed && Some(it.id) != lost);
