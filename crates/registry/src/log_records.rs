@@ -20,9 +20,9 @@ pub fn edit_log<T>(
         let write = Write {
             ticket: Ticket::default(),
             replace: edited.is_empty(),
-            record,
+            record: record.into(),
         };
-        edited.extend(log.seal(write, rng).bytes);
+        edited.extend(log.seal(write, rng).bytes.into_vec());
     }
     Ok((edited, result))
 }

@@ -21,6 +21,13 @@ use crate::{
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PeerMessage(pub(crate) Body);
 
+impl PeerMessage {
+    /// Whether encoding it takes as long as the state is large.
+    pub fn is_slow(&self) -> bool {
+        matches!(&self.0, Body::Consensus(it) if it.is_slow())
+    }
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Body {
     /// Nothing else is accepted from a process before this.

@@ -171,9 +171,8 @@ impl World {
         match self.rng.random_range(0..3) {
             0 => host.store(write),
             1 if !write.replace => {
-                write
-                    .record
-                    .truncate(self.rng.random_range(0..write.record.len()));
+                let torn = &write.record[..self.rng.random_range(0..write.record.len())];
+                write.record = torn.to_vec().into();
                 host.store(write);
             }
             _ => {}
@@ -588,6 +587,6 @@ impl Host {
         if write.replace {
             self.disk.clear();
         }
-        self.disk.push(Rc::new(write.record));
+        self.disk.push(Rc::new(write.record.into_vec()));
     }
 }

@@ -39,7 +39,7 @@ pub use custody::Beginning;
 pub(crate) use descent::Leap;
 pub(crate) use hearing::served_before_a_founding;
 use history::History;
-use kedge_consensus::{BadSnapshot, StateMachine};
+use kedge_consensus::{BadSnapshot, Later, StateMachine};
 use kedge_core::{
     audit::AuditHead,
     branches::{Cause, Mark},
@@ -396,6 +396,11 @@ impl StateMachine for State {
         wire::encode(self)
     }
 
+    fn freeze(&self) -> Later {
+        let state = self.clone();
+        Later::new(move || state.snapshot())
+    }
+
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), BadSnapshot> {
         let state: Self = wire::decode(snapshot).map_err(|error| BadSnapshot(error.to_string()))?;
         // † Commands had other effects at those formats, so replaying them here would give another state.
@@ -407,6 +412,9 @@ impl StateMachine for State {
         }
         *self = state;
         self.index_records();
+        // Now, while no node relies on this replica.
+        self.view.seal();
+        self.view.policy.least_bytes();
         Ok(())
     }
 

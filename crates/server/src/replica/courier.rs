@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    io,
     sync::{Arc, mpsc},
     thread,
     time::Duration,
@@ -17,7 +18,7 @@ use kedge_core::{
     wire,
 };
 use kedge_net::Network;
-use kedge_registry::SlowReply;
+use kedge_registry::{PeerMessage, SlowReply};
 use tokio::{runtime::Handle, sync::Semaphore};
 
 use crate::process;
@@ -32,11 +33,17 @@ const KEPT_FOR: Duration = Duration::from_secs(20);
 
 pub(super) struct Courier {
     network: Network,
-    updates: mpsc::Sender<(IncarnationId, ToNode, Arc<()>)>,
-    /// Each of a node's answers that waits for the other thread has a copy.
-    waiting: HashMap<IncarnationId, Arc<()>>,
+    updates: Detour<ToNode>,
+    snapshots: Detour<PeerMessage>,
     admins: Handle,
     room: Arc<Semaphore>,
+}
+
+/// A thread that encodes and sends slow messages, and those that follow them to the same process.
+struct Detour<Message> {
+    queue: mpsc::Sender<(IncarnationId, Message, Arc<()>)>,
+    /// Each message in the queue has a copy.
+    waiting: HashMap<IncarnationId, Arc<()>>,
 }
 
 /// The large part of an update, which many nodes get.
@@ -51,23 +58,10 @@ struct Encoded(Vec<(Part, Format, Bytes)>);
 
 impl Courier {
     pub fn start(network: Network) -> anyhow::Result<Self> {
-        let (updates, queue) = mpsc::channel();
-        let links = network.clone();
-        let thread = thread::Builder::new().name("views".into());
-        thread.spawn(move || {
-            let mut encoded = Encoded::default();
-            loop {
-                match queue.recv_timeout(KEPT_FOR) {
-                    Ok((to, message, _waits)) => links.reply_parts(to, encoded.message(&message)),
-                    Err(mpsc::RecvTimeoutError::Timeout) => encoded = Encoded::default(),
-                    Err(mpsc::RecvTimeoutError::Disconnected) => return,
-                }
-            }
-        })?;
         Ok(Self {
+            updates: Detour::start("views", network.clone(), Encoded::message)?,
+            snapshots: Detour::start("snapshots", network.clone(), |(), it| whole(it))?,
             network,
-            updates,
-            waiting: HashMap::new(),
             admins: process::threads("admins", 1, ADMIN_THREADS)?,
             room: Arc::new(Semaphore::new(MAX_SLOW_REPLIES)),
         })
@@ -75,16 +69,21 @@ impl Courier {
 
     /// Confirms' answers keep their order, since a node ignores one that is overtaken. Pongs pass them.
     pub fn tell_node(&mut self, to: IncarnationId, message: ToNode) {
-        if let ToNode::Confirmed(confirmed) = &message {
-            self.waiting.retain(|_, it| Arc::strong_count(it) > 1);
-            if confirmed.view.as_ref().is_some_and(ViewUpdate::has_policy)
-                || self.waiting.contains_key(&to)
-            {
-                let waits = self.waiting.entry(to).or_default().clone();
-                return drop(self.updates.send((to, message, waits)));
-            }
+        if let ToNode::Confirmed(confirmed) = &message
+            && (confirmed.view.as_ref().is_some_and(ViewUpdate::has_policy)
+                || self.updates.has(&to))
+        {
+            return self.updates.send(to, message);
         }
-        self.network.reply(to, wire::encode(&message).into());
+        self.network.reply_parts(to, whole(&message));
+    }
+
+    /// A probe that overtook a snapshot would get it sent again.
+    pub fn tell_replica(&mut self, to: IncarnationId, message: PeerMessage) {
+        match message.is_slow() || self.snapshots.has(&to) {
+            true => self.snapshots.send(to, message),
+            false => self.network.reply_parts(to, whole(&message)),
+        }
     }
 
     pub fn tell_admin(&self, to: IncarnationId, reply: SlowReply) {
@@ -100,6 +99,44 @@ impl Courier {
     }
 }
 
+impl<Message: Send + 'static> Detour<Message> {
+    fn start<Kept: Default + 'static>(
+        name: &str,
+        network: Network,
+        encode: fn(&mut Kept, &Message) -> [Bytes; 3],
+    ) -> io::Result<Self> {
+        let (queue, messages) = mpsc::channel();
+        thread::Builder::new().name(name.into()).spawn(move || {
+            let mut kept = Kept::default();
+            loop {
+                match messages.recv_timeout(KEPT_FOR) {
+                    Ok((to, message, _waits)) => {
+                        network.reply_parts(to, encode(&mut kept, &message))
+                    }
+                    Err(mpsc::RecvTimeoutError::Timeout) => kept = Kept::default(),
+                    Err(mpsc::RecvTimeoutError::Disconnected) => return,
+                }
+            }
+        })?;
+        let waiting = HashMap::new();
+        Ok(Self { queue, waiting })
+    }
+
+    fn has(&mut self, to: &IncarnationId) -> bool {
+        self.waiting.retain(|_, it| Arc::strong_count(it) > 1);
+        self.waiting.contains_key(to)
+    }
+
+    fn send(&mut self, to: IncarnationId, message: Message) {
+        let waits = self.waiting.entry(to).or_default().clone();
+        let _ = self.queue.send((to, message, waits));
+    }
+}
+
+fn whole(message: &impl serde::Serialize) -> [Bytes; 3] {
+    [wire::encode(message).into(), Bytes::new(), Bytes::new()]
+}
+
 impl Encoded {
     fn message(&mut self, message: &ToNode) -> [Bytes; 3] {
         let update = match message {
@@ -109,7 +146,7 @@ impl Encoded {
         let part = match update {
             Some(ViewUpdate::Whole(signed)) => Part::Policy(signed.view.policy.clone()),
             Some(ViewUpdate::Changes { batches, .. }) => Part::Batches(batches.clone()),
-            None => return [wire::encode(message).into(), Bytes::new(), Bytes::new()],
+            None => return whole(message),
         };
         wire::encode_lending(message, |least| self.part(part, least))
     }

@@ -238,7 +238,7 @@ impl Driver {
             }
             Output::Hear(hearing) => self.notary.take(hearing),
             Output::Rehearse(order) => drop(tokio::task::spawn_blocking(move || order.run())),
-            Output::ToReplica(to, message) => self.send(to, &message),
+            Output::ToReplica(to, message) => self.courier.tell_replica(to, message),
             Output::ToAdmin(to, mut reply) => {
                 if let admin::Answer::MayCertify(order, secret) = &reply.answer {
                     let issued = (self.keyring.newest(self.roots()))

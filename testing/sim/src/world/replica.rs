@@ -29,7 +29,8 @@ impl Replica {
     pub fn interrupt(self, disk: &MemDisk, rng: &mut ChaCha8Rng) {
         if let Some(mut store) = self.storing.filter(|_| rng.random()) {
             if !store.replace && rng.random() {
-                store.bytes.truncate(rng.random_range(0..store.bytes.len()));
+                let torn = &store.bytes[..rng.random_range(0..store.bytes.len())];
+                store.bytes = torn.to_vec().into();
             }
             write(disk, store);
         }
@@ -193,9 +194,9 @@ impl World {
 
 fn write(disk: &MemDisk, store: Store) {
     if store.replace {
-        disk.plant(LOG, store.bytes);
+        disk.plant(LOG, store.bytes.into_vec());
     } else {
-        disk.edit(LOG, |log| log.extend(store.bytes));
+        disk.edit(LOG, |log| log.extend(store.bytes.into_vec()));
     }
 }
 

@@ -473,7 +473,7 @@ impl World {
                 if store.replace {
                     self.replicas[slot].disk.clear();
                 }
-                self.replicas[slot].disk.extend(store.bytes);
+                self.replicas[slot].disk.extend(store.bytes.into_vec());
                 self.process(slot)?.stored(store.ticket);
             }
         }
