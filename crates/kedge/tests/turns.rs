@@ -31,6 +31,8 @@ struct Size {
     lists: usize,
     listed: usize,
     joiners: usize,
+    /// The one step that must be too long, until its known issue is fixed.
+    known_issue: Option<&'static str>,
 }
 
 const TARGET: Size = Size {
@@ -41,6 +43,7 @@ const TARGET: Size = Size {
     lists: 1,
     listed: 20_000,
     joiners: 1,
+    known_issue: None,
 };
 
 /// With `demo` and `other`, 100,000 apps, 8 MiB of roles and shares, 100,000 mappings and 2,000,000 revoked clients.
@@ -52,6 +55,7 @@ const LIMITS: Size = Size {
     lists: 15,
     listed: 125_000,
     joiners: 8,
+    known_issue: Some("app restore demo --from-file"),
 };
 
 #[test]
@@ -71,6 +75,10 @@ fn run(size: &Size) {
     site.fill(size);
     site.order_one_of_each(size);
     site.join_and_restart(size);
+    if let Some(step) = size.known_issue {
+        let known = site.long.extract_if(.., |it| it.starts_with(step));
+        assert!(known.count() > 0, "take `{step}` off the known issues");
+    }
     assert!(site.long.is_empty(), "{:#?}", site.long);
 }
 

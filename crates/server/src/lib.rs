@@ -11,6 +11,7 @@ mod boot;
 mod client_key;
 pub mod config;
 mod data;
+mod discards;
 pub mod errand;
 pub mod files;
 pub mod genesis;

@@ -12,6 +12,8 @@ use kedge_net::Peer;
 use kedge_node::{Event, Node};
 use tokio::task::{JoinHandle, spawn_blocking};
 
+use crate::discards::free_aside;
+
 #[derive(Default)]
 pub(super) struct Preparing {
     waiting: VecDeque<(Peer, Event)>,
@@ -52,6 +54,15 @@ impl Preparing {
                 (base, next)
             }));
             return None;
+        }
+        if let Some(update) = update_in(event).flatten().filter(|it| it.has_policy()) {
+            free_aside(node.view().policy.clone());
+            match update {
+                ViewUpdate::Whole(signed) => free_aside(signed.view.policy.clone()),
+                ViewUpdate::Changes { batches, .. } => {
+                    (batches.iter()).for_each(|it| free_aside(it.clone()))
+                }
+            }
         }
         self.waiting.pop_front()
     }

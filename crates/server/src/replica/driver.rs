@@ -130,6 +130,7 @@ impl Driver {
                     memory.note_receipts(&self.registry.receipts());
                 }
                 memory.note(view);
+                crate::discards::free_aside(view.policy.clone());
                 vetting.note(&memory);
             }
             if clock.since_boot >= upkeep_due {
