@@ -171,7 +171,13 @@ impl Node {
             audit_head,
         }: Confirmed,
     ) {
-        let Some(round) = self.rounds.close(id, self.cx.now) else {
+        // A replica leaves out a large update that it has sent lately.
+        let lacks_view = match &view {
+            None => stamp.epoch > self.cx.view.epoch,
+            Some(ViewUpdate::Changes { after, .. }) => *after > self.cx.view.epoch,
+            Some(ViewUpdate::Whole(_)) => false,
+        };
+        let Some(round) = self.rounds.close(id, lacks_view, self.cx.now) else {
             return;
         };
         self.replicas.forgive(slot);

@@ -192,9 +192,12 @@ impl Rounds {
     }
 
     /// Takes the round that a replica has answered, unless a later one was answered first.
-    pub fn close(&mut self, id: u64, now: Duration) -> Option<Round> {
+    ///
+    /// An answer that `lacks_view` ends no earlier round, since that one's answer may be bringing the view.
+    pub fn close(&mut self, id: u64, lacks_view: bool, now: Duration) -> Option<Round> {
         let position = self.open.iter().position(|round| round.id == id)?;
-        let round = self.open.drain(..=position).next_back()?;
+        let first = if lacks_view { position } else { 0 };
+        let round = self.open.drain(first..=position).next_back()?;
         // Rounds that a cut has held back end together, and say nothing of how long the next should take.
         let most = match round.awaited {
             Some(_) => MAX_PATIENCE,

@@ -37,6 +37,20 @@ fn a_confirm_without_its_view_vouches_for_nothing() {
 }
 
 #[test]
+fn a_view_that_is_slow_to_come_is_not_overtaken_by_an_answer_without_it() {
+    let mut script = Script::serving();
+    request_permit(&mut script, false);
+    script.replace(OTHER);
+    let [slow, quick] = [(); 2].map(|()| script.await_round());
+    script.answer(Confirmed {
+        view: None,
+        ..script.confirmed(quick)
+    });
+    script.answer(script.confirmed(slow));
+    assert!(has_permit(&script));
+}
+
+#[test]
 fn the_gate_has_the_confirmed_view_before_any_output_follows() {
     let mut script = Script::serving();
     request_permit(&mut script, false);
