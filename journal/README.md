@@ -143,6 +143,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Safe deletes](safe-deletes.md)
 - [Rotating on a period](rotating-on-a-period.md)
 - [Policy as a file](policy-as-a-file.md)
+- [Work that grows with the policy](work-that-grows-with-the-policy.md)
 - [A history for each secret](a-history-for-each-secret.md)
 - [Writers, ten versions, and a rollback](history-for-everyone.md)
 - [An audit trail that its host can neither read nor cut](audit-trail.md)
@@ -382,6 +383,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [One leaping clock took cluster time along, beside an outvoted one](bugs/a-leap-beside-an-outvoted-clock.md)
 - [A node without its disk's keys could not tell how far its log went](bugs/a-node-without-keys-could-not-tell.md)
 - [A pending put changed what belongs to the current value](bugs/a-pending-put-changed-the-current-value.md)
+- [A joiner could throw away every copy of a large view](bugs/a-joiner-threw-away-every-view.md)
 - [A policy's plan overlooked dead and shadowing mappings](bugs/a-plan-overlooked-what-mappings-do.md)
 - [A read showed a secret beside the write that deletes it](bugs/a-read-showed-what-a-write-deleted.md)
 - [A KMS call that was refused had applied](bugs/a-refused-kms-call-had-applied.md)
