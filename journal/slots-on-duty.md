@@ -90,6 +90,9 @@ So this is a trade, and no limit: a registry that always waits for every slot ha
 
 My own mistakes in the models: an off-duty process could lead, and destroying a retired replica did not count as a rollback of its slot. Each gave a counterexample that the product does not have.
 
+## Left open
+A test on real processes found that each new leader counts a voter's silence from its own election. With an election every 8 s, a lost region was still on duty after 47 s. The fix is to count from the process's last answer to a ping, which `Peers` would have to keep after it forgets the process. It is not built.
+
 ## Seeds that catch the mutations
 The prototype's seeds missed all three mutations that they were tried on. Random faults seldom build the one shape that matters, which the bound gives: slots go off duty, and then each hostile slot takes part on both sides of a cut.
 `tests/sequences.rs` builds that in every round, at a moment just after some disk's duty has changed, with clones from the disks of such moments. Among five slots its first 60 seeds catch three: a commit or a confirm that counts slots off duty, and a cold start that ignores an unsettled shift. One seed in 150 catches a commit that ignores such a shift.
