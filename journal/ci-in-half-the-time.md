@@ -68,3 +68,5 @@ The tests that wait for real time now run after the others, with no test's limit
 Not tried: `SCHED_IDLE` for the other steps, or keeping them to half of the cores.
 
 HAProxy's test had failed once before with no known cause. This time a node that was not being stopped answered its probe with 503, at a moment when the registry replaced a starved sequencer, and `shutdown-sessions` cut its writes.
+
+`SCHED_IDLE` was tried later, for 16 mutations at a time beside the tests that wait for real time. Five of those failed, and `status` called a node stalled. So it does not protect them either.

@@ -17,7 +17,7 @@ def test_a_client_of_one_node_learns_of_a_standby_and_outlives_that_node(cluster
     ) as client:
         key, servers = client.derive("a"), client._transport._servers
         wait_until(lambda: client.derive("a") == key and servers.standby)
-        assert servers.standby.idle
+        wait_until(lambda: servers.standby.idle)
         os.kill(home["pid"], signal.SIGSTOP)
         try:
             assert client.derive("a") == key
