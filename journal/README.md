@@ -38,6 +38,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [No time-out gives up a member](no-time-out-gives-up-a-member.md)
 - [Two roll calls after a cold start, and why neither was merged](two-roll-calls.md)
 - [One guarantee against rollbacks](the-guarantee.md)
+- [An outside witness](an-outside-witness.md)
 - [An oracle with one excuse](an-oracle-with-one-excuse.md)
 
 ## Writes
