@@ -101,6 +101,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The pace, measured apart from its design](the-pace-measured-apart.md)
 - [Spacing a silent crowd](spacing-a-silent-crowd.md)
 - [Sounding the network](sounding-the-network.md)
+- [A region goes](a-region-goes.md)
 - [The servers' links come first](the-servers-links-come-first.md)
 - [How clients come in](how-clients-come-in.md)
 - [Opening a session in datagrams](opening-in-datagrams.md)
