@@ -16,6 +16,7 @@ from testing.rights_lives.orders import (
     Clients,
     PolicyFile,
     Renewals,
+    Role,
     VaultPort,
 )
 from testing.rights_lives.steps import LogOut, Propose, Publish, Renew, Sign
@@ -102,3 +103,22 @@ def test_vaults_tokens_have_their_clients_rights_until_they_end():
     counts = counts_of([steps])
     assert counts["tokens that revoked themselves"] == 1
     assert counts["tokens for Vault's port"] == 7
+
+
+def test_a_uri_names_its_role_and_a_teams_file_leaves_the_other_teams_clients():
+    reads = Role("demo", "web", (("read", "a/"),))
+    steps = [
+        AddCa("root1", ("root1",), ("spiffe://x/other/job,app=other",)),
+        PolicyFile({"demo": [reads]}, {"root1": ("spiffe://x/demo/{role},app=demo",)}),
+        AddCa(
+            "root1",
+            ("root1",),
+            ("spiffe://x/other/job,app=other", "spiffe://x/{app}/{role}"),
+        ),
+        PolicyFile(
+            {"demo": [reads]}, {"root1": ("spiffe://x/demo/web,app=demo,write",)}
+        ),
+    ]
+    counts = counts_of([steps])
+    assert counts["rights gained by a plan"] and not counts["rights lost by a plan"]
+    assert not counts["orders refused"]

@@ -20,7 +20,7 @@ from .model import (
     own_ca,
 )
 from .orders import Order
-from .rights import client_of, is_let_in
+from .rights import client_of, is_let_in, segments
 from .steps import (
     Issue,
     LogOut,
@@ -50,6 +50,7 @@ BYSTANDERS = (
     "app lease-decrypts demo a/",
     "delegate add <job1> --audit",
     "delegate add <job2> --backup",
+    "delegate add <job1> --certify demo --role api --until 1h",
     "format raise",
     "node minimum 1",
     "secret rotate",
@@ -94,7 +95,13 @@ class Drawer:
                 f"{pattern}{app},{self.pick(ACCESS[:2] + ACCESS)}".removesuffix(",read")
             )
         self.rng.shuffle(made)
-        return tuple(dict.fromkeys(made))
+        # One that could never match would be refused.
+        patterns = [it.split(",")[0] for it in made]
+        return tuple(
+            it
+            for at, it in enumerate(made)
+            if not any(segments(earlier, patterns[at]) for earlier in patterns[:at])
+        )
 
     def keys(self, name: str) -> Texts:
         return (

@@ -12,6 +12,7 @@ from .model import (
     Foreign,
     Issued,
     Model,
+    Texts,
     Token,
     chain,
     own_ca,
@@ -157,8 +158,44 @@ def at_the_port(model: Model, who: Token, certificates: Verdict) -> Verdict:
 def segments(pattern: str, uri: str) -> dict[str, str] | None:
     """Those of the URI by those of the pattern, if it matches."""
     wanted, given = pattern.split("/"), uri.split("/")
-    fits = all(it in ("*", "{app}", part) for it, part in zip(wanted, given))
+    fits = all(it in ("*", "{app}", "{role}", part) for it, part in zip(wanted, given))
     return dict(zip(wanted, given)) if fits and len(wanted) == len(given) else None
+
+
+def with_team(old: Texts, apps: set[str], own: Texts) -> Texts:
+    """A CA's mappings after a file that has only these apps."""
+
+    def pattern(mapping: str) -> str:
+        return mapping.split(",")[0]
+
+    def app(mapping: str) -> str | None:
+        return (
+            None if "{app}" in mapping else mapping.split(",")[1].removeprefix("app=")
+        )
+
+    def overlap(one: str, other: str) -> bool:
+        pairs = zip(pattern(one).split("/"), pattern(other).split("/"))
+        return all(a == b or {a, b} & {"*", "{app}", "{role}"} for a, b in pairs)
+
+    def stays(mapping: str) -> bool:
+        return app(mapping) not in apps and (
+            bool(app(mapping)) or pattern(mapping) not in map(pattern, own)
+        )
+
+    placed, latest = list[tuple[int, str]](), len(old)
+    for new in reversed([it for it in own if app(it) in (None, *apps)]):
+        wide = [
+            it
+            for it in old
+            if not app(it)
+            and overlap(it, new)
+            and (stays(it) or pattern(it) == pattern(new))
+        ]
+        for at in [new] if new in old else wide[:1]:
+            latest = min(latest, old.index(at))
+        placed.insert(0, (latest, new))
+    placed += [it for it in enumerate(old) if stays(it[1])]
+    return tuple(it[1] for it in sorted(placed, key=lambda it: it[0]))
 
 
 def by_mapping(
@@ -173,6 +210,7 @@ def by_mapping(
         pattern, *terms = mapping.split(",")
         if parts := segments(pattern, uri):
             app = parts.get("{app}") or terms.pop(0).removeprefix("app=")
+            terms += [f"role={it}" for it in [parts.get("{role}")] if it]
             access = LOG_IN if logs_in else terms[0] if terms else "read"
             grounds = [mapping, f"<key {key}>", f"restore client CA <{listing}>"]
             verdict = within(model, app, access, grounds, bars)

@@ -14,6 +14,7 @@ mod shared;
 mod sight;
 mod standing;
 mod tables;
+mod teams;
 mod twins;
 
 use std::{
@@ -28,7 +29,7 @@ pub use identity::{Chain, ClientUri};
 pub use mappings::{Mappings, UriMapping};
 pub use moment::Moment;
 pub use named::{Anchors, CaName, Named, Tokens, check_anchors, uri_prefix};
-pub use pattern::{bind_uri, split_uri};
+pub use pattern::{bind_uri, is_open, split_uri};
 pub use roles::{Access, Grant, Place, Right, Role, RoleName};
 use serde::{Deserialize, Serialize};
 pub use shared::{Shared, digest};
