@@ -16,4 +16,7 @@ My first fix paired the recovery's view with the registry's present term, and ch
 so the registry vouched for a term of the other, and a plain recovery could drop its last write. Leaping only the term there would have broken the tests for nearness to term 0.
 From format 5 that cold start begins a branch like any other, which also replaces the special case that drew its numbers. The first terms of a cluster that was made at an earlier format are doubted as before.
 
-**Test.** `a_minoritys_term_is_no_fork_if_one_branch_granted_it_and_the_term_before`.
+**The doubt of forgotten terms was needless too.** A model, as a tester, met it on real processes, also on 0.6.0: a sequencer hangs under writes, and the replicas and one node go back to before its successor. With every member answering, `recover` asked for `--accept-loss`, which lost nothing.
+A registry that goes back leaps, so a term near a branch's first is that branch's whether or not anybody remembers granting it. The rule now goes by that alone. The rule tests had scripted a false term five above the true one, which no registry gives. It now leaps, and their assertions are the same.
+
+**Tests.** `a_minoritys_term_is_no_fork_if_one_branch_granted_it_and_the_term_before`, and the one after it.
