@@ -155,6 +155,7 @@ mod tests {
             }
         }
         let took = waiting.is_empty().then_some(world.now - began);
+        println!("TOOK {replicas} {first} {second} {took:?}");
         world.demand_progress(PATIENCE)?;
         assert_eq!(world.admin.excuses, 0);
         Ok(took)

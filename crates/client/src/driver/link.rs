@@ -102,6 +102,8 @@ pub(super) enum Health {
     Untried,
     /// Another node answered a request that this one had first.
     Slow,
+    /// It has refused a ping, and no derive. A node that has lost the registry still gives keys for a while.
+    InDoubt,
     Refusing,
     Leaving,
 }
@@ -330,7 +332,7 @@ impl Link {
         self.awaits_pong &= self.ping_left.is_none();
         self.stalled_until = now;
         (self.meters.iter_mut()).for_each(|it| (it.served, it.timing) = (Some(now), None));
-        if self.health == Health::Refusing {
+        if self.has_refused() {
             self.set_health(Health::Untried, now);
         }
     }
@@ -340,6 +342,10 @@ impl Link {
         let patience = self.prompt().saturating_add(self.queue_patience(now));
         !self.connection.is_resting()
             || self.health != Health::Refusing && self.unanswered_for(now) <= patience
+    }
+
+    pub fn has_refused(&self) -> bool {
+        matches!(self.health, Health::InDoubt | Health::Refusing)
     }
 
     /// Whether it is new or has called back, and has not been asked since.
@@ -422,7 +428,7 @@ impl Link {
         if is_first {
             self.pinged = now;
         }
-        let is_free = is_first && self.answers(now) && self.health != Health::Refusing;
+        let is_free = is_first && self.answers(now) && !self.has_refused();
         if !is_free && credit.spend(Claim::LongShot, now).is_err() {
             // A datagram that it has left unanswered stands in for the ping.
             if is_first {

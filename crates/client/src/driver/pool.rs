@@ -305,12 +305,16 @@ impl Pool {
         self.upkeep_by(now);
     }
 
-    pub fn ponged(&mut self, index: usize, serves: bool, now: Instant) {
+    pub fn ponged(&mut self, index: usize, serves: bool, is_leased: bool, now: Instant) {
         let link = &mut self.links[index];
         link.awaits_pong = false;
         link.quickest = link.quickest.min(now - link.pinged);
         let was_serving = matches!(link.health, Health::Sound | Health::Slow);
         match serves {
+            false if is_leased && std::env::var("OLD").is_err() => {
+                link.blame(Pace::Instant, Health::InDoubt, now);
+                link.blame(Pace::Read, Health::InDoubt, now);
+            }
             false => link.set_health(Health::Refusing, now),
             // A pong that was held up by the same pause proves nothing.
             true if link.health == Health::Slow && link.pinged < link.since => {}

@@ -224,7 +224,11 @@ impl Driver {
                     None => self.pool.directed(addresses),
                 };
             }
-            _ if id == PING_ID => return self.pool.ponged(index, reply == Reply::Pong, now),
+            _ if id == PING_ID => {
+                return self
+                    .pool
+                    .ponged(index, reply == Reply::Pong, self.lease.is_good(), now);
+            }
             _ => {}
         }
         let Some(call) = self.calls.get_mut(&id).filter(|call| call.awaits(link)) else {

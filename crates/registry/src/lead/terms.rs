@@ -27,6 +27,8 @@ const SWAMPED_BY_CALLERS: u64 = 100;
 const APART_FOR: Duration = Duration::from_millis(100);
 /// Longer than the links of nodes that are no longer stuck are remembered.
 const OUTLIVED_FOR: Duration = Duration::from_millis(1500);
+/// For the others to hear of a far node's new boot, to dial it, and to report the answer.
+const LINKED_WITHIN: Duration = Duration::from_secs(1);
 /// For the sequencer to find a new leader.
 const NEW_LEADER_GRACE: Duration = Duration::from_millis(300);
 /// A working sequencer moves to the leader's region once both have been in place this long.
@@ -290,8 +292,13 @@ impl Terms {
         };
         let patience = 1 << self.failures.saturating_sub(1);
         // It has tried too, and reached nobody of them. An earlier report is about the term before its own.
-        let has_tried = self.term == self.inherited
-            || graph.stuck_at(current.seat) >= Some(self.began_at + TREE_QUIET_AFTER);
+        let linked_at = cx
+            .census
+            .members()
+            .map(|(_, it)| it.since + LINKED_WITHIN * u32::from(std::env::var("OLD").is_err()));
+        let tried_at = linked_at.fold(self.began_at + TREE_QUIET_AFTER, Duration::max);
+        let has_tried =
+            self.term == self.inherited || graph.stuck_at(current.seat) >= Some(tried_at);
         let is_stuck = has_tried && graph.is_stuck(current.seat) && self.quiet(cx) >= UNLINKED_FOR;
         // A new leader need not give it time to call: the nodes have missed it too.
         let is_gone =

@@ -88,6 +88,39 @@ async fn two_regions_come_back_in_two_seconds_for_one_handshake_a_lost_node() {
     fleet.lose_two_regions(20, 2).await;
 }
 
+/// The regions go 14 s apart, and the registry with the last. Returns the share on time in the 2nd to 5th second after that.
+async fn share_while_leases_last(lost: &[&str]) -> f64 {
+    let mut fleet = Fleet::on_machines(Udp::Open, true).await;
+    fleet.clients.truncate(CLIENTS / 4);
+    for (turn, region) in lost.iter().enumerate() {
+        fleet.run(14 * turn, USUAL).await;
+        fleet.stall(|entry| entry.region == *region, 100);
+    }
+    fleet.registry.is_just_down.store(true, Relaxed);
+    fleet.registry.is_up.send_replace(false);
+    let span = fleet.run(5, USUAL).await;
+    fleet.share(span.start + 1..span.end).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_have_lost_the_registry_give_keys_on_time_while_leases_last() {
+    let share = share_while_leases_last(&["region-0"]).await;
+    assert!(share > 0.99, "{share}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn tmp_while_leases_last() {
+    share_while_leases_last(&[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "many are late")]
+async fn known_issue_clients_find_the_last_region_late_while_leases_last() {
+    let share = share_while_leases_last(&["region-0", "region-1"]).await;
+    assert!(share > 0.5, "it has got worse: {share}");
+    assert!(share > 0.99, "many are late: {share}");
+}
+
 /// About half of all seeds have some.
 #[test]
 #[should_panic(expected = "some stay late")]

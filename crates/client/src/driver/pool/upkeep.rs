@@ -245,8 +245,7 @@ impl Pool {
         let best = &wanted[..wanted.len().min(WARM_LINKS)];
         for link in self.links.iter_mut().filter(|link| link.broken.is_none()) {
             let node = link.connection.incarnation;
-            let keeps_refusing =
-                link.health == Health::Refusing && now - link.since > 2 * PROBATION;
+            let keeps_refusing = link.has_refused() && now - link.since > 2 * PROBATION;
             if keeps_refusing && !best.contains(&node) && !link.outdated {
                 self.atlas.pass_over(node, now);
                 link.retire();
