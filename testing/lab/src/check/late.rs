@@ -110,13 +110,14 @@ fn lateness(class: Class, late: &[&Late], fault: &Struck, timeline: &Timeline) -
 /// An even sample, if there are too many.
 pub fn csv(timeline: &Timeline, waits: &Waits) -> String {
     let start = timeline.start.or(waits.first_second()).unwrap_or(0);
-    let mut csv =
-        String::from("due_s,class,region,wait_ms,send_lag_ms,answered,starting,avoidable,client\n");
+    let mut csv = String::from(
+        "due_s,class,region,wait_ms,send_lag_ms,answered,starting,avoidable,client,machine,node\n",
+    );
     let step = waits.late.len().div_ceil(CSV_ROWS).max(1);
     for late in waits.late.iter().step_by(step) {
         _ = writeln!(
             csv,
-            "{:.3},{},{},{},{},{},{},{},{:?}",
+            "{:.3},{},{},{},{},{},{},{},{:?},{},{:08x}",
             seconds(late.due.saturating_sub(start)),
             late.class.name(),
             late.region,
@@ -125,7 +126,9 @@ pub fn csv(timeline: &Timeline, waits: &Waits) -> String {
             late.answered,
             late.starting,
             late.is_avoidable(timeline),
-            late.client
+            late.client,
+            late.machine,
+            late.node
         );
     }
     csv

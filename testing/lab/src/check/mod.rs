@@ -11,6 +11,7 @@ mod waits;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
 use rayon::prelude::*;
@@ -80,7 +81,8 @@ impl Checker {
     fn read_with(self, files: &[PathBuf], add: fn(&mut Self, Record)) -> Result<Self> {
         let read = |path: &PathBuf| {
             let mut part = Self::new(self.reference.clone(), self.clock_error);
-            let offsets = Offsets::read(path.parent().unwrap_or(path))?;
+            let folder = path.parent().unwrap_or(path);
+            let offsets = Offsets::read(folder)?;
             let mut widest = self.clock_error;
             record::read(path, |mut record| {
                 let (offset, error) = offsets.at(record.due);
@@ -90,6 +92,10 @@ impl Checker {
                 add(&mut part, record)
             })?;
             part.clock_error = widest;
+            let machine = Arc::from(folder.file_name().unwrap_or_default().to_string_lossy());
+            for late in &mut part.waits.late {
+                late.machine = Arc::clone(&machine);
+            }
             anyhow::Ok(part)
         };
         let parts = files.par_iter().map(read);

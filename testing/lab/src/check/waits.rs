@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::fmt::Write as _;
+use std::sync::Arc;
 
 use hdrhistogram::Histogram;
 use rayon::prelude::*;
@@ -123,6 +124,8 @@ impl Waits {
                 region: record.region,
                 client: record.client,
                 answered: wait.is_some(),
+                node: record.node,
+                machine: Arc::default(),
                 starting,
             });
         }
@@ -347,7 +350,7 @@ impl Default for Tally {
 }
 
 /// A request that was refused, or answered after its deadline.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Late {
     pub due: Micros,
     pub wait: u32,
@@ -356,6 +359,10 @@ pub struct Late {
     pub region: u8,
     pub client: ClientKind,
     pub answered: bool,
+    /// The tag of the node that answered, or 0.
+    pub node: u32,
+    /// The name of its record's folder, which on many machines is that of the one that sent it.
+    pub machine: Arc<str>,
     /// Made before its client's first answer, so without a lease.
     pub starting: bool,
 }

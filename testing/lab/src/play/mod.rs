@@ -6,9 +6,11 @@ mod board;
 mod hosts;
 mod usage;
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 
@@ -133,7 +135,7 @@ impl Player<'_> {
         let mut cluster = step("Started the cluster", || self.boot(seat))?;
         let mut load = self.load()?;
         step("Loaded the secrets", || {
-            load.iter_mut().try_for_each(Load::preload)?;
+            (load.iter_mut()).try_for_each(|load| self.timed("preload", || load.preload()))?;
             seat.meet()
         })?;
         if cluster[Id::Node(0)].is_here {
@@ -148,7 +150,7 @@ impl Player<'_> {
         };
         let mut injector = Injector::new(&mut cluster, strikes)?.in_accord(seat.share()?);
         seat.meet()?;
-        load.iter_mut().try_for_each(Load::connect)?;
+        (load.iter_mut()).try_for_each(|load| self.timed("connect", || load.connect()))?;
         let common_start = (seat.meet()? + COUNTDOWN).next_multiple_of(SECOND);
         let start = gauge.offsets()?.to_own(common_start);
 
@@ -184,6 +186,19 @@ impl Player<'_> {
             seat.hand_in(results)?;
             seat.meet().map(drop)
         })
+    }
+
+    /// Notes how long this machine's own part of a step took, without its wait for the others.
+    fn timed(&self, step: &str, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        let began = Instant::now();
+        work()?;
+        let path = self.out.join(RESULTS).join("steps.csv");
+        let mut file = File::options().create(true).append(true).open(path)?;
+        Ok(writeln!(
+            file,
+            "{step},{:.2}",
+            began.elapsed().as_secs_f64()
+        )?)
     }
 
     /// Returns once every key node serves, and the apps exist.
