@@ -1,7 +1,5 @@
 # A region goes
 
-**Only the rig has landed. The changes below are in commit 9cbfb677.** There the simulator's `a_client_goes_on_from_a_branch_that_never_left_its_probation` fails, and that is a real outage. In 1 of 12 seeds, after the recovery, the client gets leases, derives and watches, and sends no read or write for the 30 s that were run: each times out with no node asked. The test passes without that commit. Which change holds them is not traced.
-
 At full size, nearly all late requests came while a region was cut off. A killed region, a deaf leader and a surge were far worse, although each leaves enough capacity.
 
 ## The rig

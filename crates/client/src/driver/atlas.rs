@@ -158,14 +158,16 @@ impl Atlas {
         nodes.filter(move |entry| !self.is_shunned(entry.incarnation, now))
     }
 
-    /// The best node of the nearest other region that has been measured.
-    pub fn refuge(&self, now: Instant) -> Option<IncarnationId> {
+    /// The best node of each of the nearest `count` other regions that have been measured, nearest first.
+    pub fn refuges(&self, count: usize, now: Instant) -> Vec<IncarnationId> {
         let abroad = self.regions().filter(|&region| Some(region) != self.home);
         let best = |region: usize| {
             let node = self.candidates(region, now).next()?.incarnation;
             Some((self.regions[region].distance?, node))
         };
-        abroad.filter_map(best).min().map(|(_, node)| node)
+        let mut best = Vec::from_iter(abroad.filter_map(best));
+        best.sort_unstable();
+        best.into_iter().take(count).map(|it| it.1).collect()
     }
 
     /// How many of a region's nodes have failed lately.

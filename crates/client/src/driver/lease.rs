@@ -91,6 +91,12 @@ impl Leaseholder {
         self.good && self.held.is_some()
     }
 
+    /// What is left of the lease, unless the next is needed at once.
+    pub fn time_to_spare(&self) -> Duration {
+        let held = self.held.as_ref().filter(|_| !self.is_in_doubt);
+        held.map_or(Duration::ZERO, |it| it.ends.saturating_sub(uptime()))
+    }
+
     /// Whether the lease that it holds was asked for at this uptime or later.
     pub fn is_from(&self, since: Duration) -> bool {
         (self.held.as_ref()).is_some_and(|held| held.ends >= since + LEASE_LIFETIME)

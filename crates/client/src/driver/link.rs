@@ -39,8 +39,10 @@ pub(super) const LOST: Duration = Duration::from_secs(1);
 const BUSY: Duration = Duration::from_millis(10);
 /// Against distance. All then leave for a region 80 ms away before their node would begin to ignore some.
 const QUEUE_WEIGHTS: (f32, f32) = (1.5, 4.0);
-/// What a node has said of its queue counts half as much after this.
+/// What is known of a queue counts half as much after this.
 const QUEUE_HALF_LIFE: Duration = Duration::from_secs(1);
+/// A way that has got longer passes for a queue for about this long.
+const LONGER_WAY: Duration = Duration::from_secs(16);
 /// No node can talk a client into waiting for longer than four times this.
 const MAX_QUEUE: Duration = Duration::from_millis(400);
 
@@ -75,6 +77,7 @@ impl Pace {
     pub fn wait_after(self, earlier: usize, patience: Duration) -> Duration {
         match (earlier, self) {
             (0, _) | (1, Self::Write) => patience,
+            (1, Self::Instant) => (2 * patience).min(patience.max(NEAR_PATIENCE)),
             (1, _) => (2 * patience).min(self.patience().1),
             _ => (5 * patience).min(Duration::from_millis(1200)),
         }
@@ -165,7 +168,7 @@ pub(super) struct Link {
     pub called: Option<Instant>,
     /// As its node last asked.
     pub spacing: Duration,
-    /// The shortest wait for a pong.
+    /// The shortest recent wait for a pong or a derive.
     pub quickest: Duration,
     /// Set once it can't be used any more.
     pub broken: Option<Error>,
@@ -184,6 +187,8 @@ pub(super) struct Link {
     awaits_verdict: bool,
     /// How long it last said that requests wait for its CPU, and when.
     stated: Option<(Duration, Instant)>,
+    /// How much longer than the quickest its last answer took, and when.
+    felt: Option<(Duration, Instant)>,
     meters: [Meter; 3],
 }
 
@@ -232,6 +237,7 @@ impl Link {
             long_pause: None,
             awaits_verdict: false,
             stated: None,
+            felt: None,
             meters: Default::default(),
         }
     }
@@ -267,6 +273,10 @@ impl Link {
     /// A derive that takes longer is late, for a node at this distance.
     pub fn prompt(&self) -> Duration {
         NEAR_PATIENCE.saturating_add(self.quickest.saturating_mul(2))
+    }
+
+    pub fn region(&self) -> Option<usize> {
+        self.member.map(|member| member.region)
     }
 
     pub fn is_home(&self) -> bool {
@@ -324,7 +334,7 @@ impl Link {
     /// Its node has room, and has dropped whatever it has not answered.
     pub fn called_back(&mut self, now: Instant) {
         (self.heard, self.unanswered) = (now, None);
-        (self.called, self.stated) = (Some(now), None);
+        (self.called, self.stated, self.felt) = (Some(now), None, None);
         (self.long_pause, self.awaits_verdict) = (None, false);
         self.pause = self.pause.and_then(|pause| pause.called_back(now));
         self.awaits_pong &= self.ping_left.is_none();
@@ -448,8 +458,8 @@ impl Link {
         self.connection.send(&RequestFrame::new(id, epoch, request));
     }
 
-    /// Notes any reply, even one that nobody waits for any more.
-    pub fn replied(&mut self, id: u64, served: bool, now: Instant) {
+    /// Notes any reply, even one that nobody waits for any more. Returns its wait, if it is a timed derive's or ping's.
+    pub fn replied(&mut self, id: u64, served: bool, now: Instant) -> Option<Duration> {
         (self.heard, self.unanswered) = (now, None);
         if std::mem::take(&mut self.awaits_verdict) || !self.is_paused() {
             self.long_pause = None;
@@ -459,12 +469,23 @@ impl Link {
             let timed = meter.timing.take_if(|(timed, ..)| *timed == id);
             if let Some((_, sent, held)) = timed.filter(|_| served) {
                 meter.record(now - sent, held);
-                meter.last = Some((now - sent, now));
-                if index != Pace::Instant.meter() {
-                    self.stalled_until = now;
+                if index == Pace::Instant.meter() {
+                    self.quickest = self.quickest.min(now - sent);
+                    return Some(now - sent);
                 }
+                self.stalled_until = now;
             }
         }
+        None
+    }
+
+    /// Takes a longer wait than the quickest for a queue. A node is slow to see one in its machine's network.
+    pub fn feel(&mut self, wait: Duration, now: Instant) {
+        let since = self.felt.map_or(Duration::ZERO, |(_, at)| now - at);
+        let queue = wait.saturating_sub(self.quickest).min(MAX_QUEUE);
+        self.quickest += queue.mul_f32(since.min(LOST).div_duration_f32(LONGER_WAY));
+        // On a stream, the wait may be behind the client's own requests.
+        self.felt = self.connection.is_resting().then_some((queue, now));
     }
 
     pub fn served(&mut self, pace: Pace, now: Instant) {
@@ -488,22 +509,16 @@ impl Link {
         self.is_paused() || self.queue(now) >= BUSY
     }
 
-    /// Or its last answer in a datagram was as slow. A node does not see what queues in its machine's network.
-    pub fn seems_busy(&self, now: Instant) -> bool {
-        let lag = self.meters[Pace::Instant.meter()].last;
-        let lag = lag.filter(|(_, at)| self.connection.is_resting() && now - *at < LOST);
-        self.is_busy(now) || lag.is_some_and(|(wait, _)| wait.saturating_sub(self.quickest) >= BUSY)
-    }
-
-    /// How much longer than usual an answer may take, by the node's own account, without anything being wrong.
+    /// How much longer than usual an answer may take without anything being wrong.
     pub fn queue_patience(&self, now: Instant) -> Duration {
         4 * self.queue(now)
     }
 
-    fn queue(&self, now: Instant) -> Duration {
-        self.stated.map_or(Duration::ZERO, |(queue, at)| {
+    pub fn queue(&self, now: Instant) -> Duration {
+        let faded = |(queue, at): (Duration, Instant)| {
             queue.mul_f32((-(now - at).div_duration_f32(QUEUE_HALF_LIFE)).exp2())
-        })
+        };
+        (self.stated.map(faded).max(self.felt.map(faded))).unwrap_or_default()
     }
 
     /// The wait beyond which an answer is unusually late here.
@@ -535,8 +550,6 @@ struct Meter {
     /// When the node last showed that it serves such requests.
     served: Option<Instant>,
     estimate: Option<(Duration, Duration)>,
-    /// The last wait, and when it ended.
-    last: Option<(Duration, Instant)>,
 }
 
 impl Meter {

@@ -1,6 +1,6 @@
 //! What a login has in common with the driver: its dials spend credit, and its connection becomes the first link.
 
-use std::{io, time::Duration};
+use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use kedge_core::{
     hello::{Hello, Need},
@@ -10,14 +10,29 @@ use tokio::{io::AsyncReadExt, net::TcpStream, time::Instant};
 use tokio_rustls::client::TlsStream;
 
 use super::{
+    beacon::Beacon,
     challenge::Challenge,
     connection::{Connection, Miss, in_time},
     credit::{Claim, Credit},
 };
-use crate::Credential;
+use crate::{Credential, Trust, surroundings::jittered};
 
 /// The [credit](super::credit) of one login, through all its tries.
-pub(crate) struct LoginCredit(Credit);
+pub(crate) struct LoginCredit {
+    credit: Credit,
+    /// Its first dial since any was answered promptly.
+    unanswered: Option<Instant>,
+    next_at: Instant,
+    pub has_heard_replica: bool,
+}
+
+/// After so long without a prompt answer, a login is probably one of a crowd whose dials fill the nodes' network.
+const LONG: Duration = Duration::from_secs(1);
+/// Between two dials then: if its own network may be cut, and if a replica has answered it.
+const LONGEST_GAP: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(30)];
+
+/// A handshake that takes longer was with another region.
+const FAR: Duration = Duration::from_millis(100);
 
 /// A connection whose node has been asked to keep it.
 pub(crate) struct Staying {
@@ -26,7 +41,10 @@ pub(crate) struct Staying {
     pub wish: Wish,
 }
 
-pub(crate) struct Wish(Challenge);
+pub(crate) struct Wish {
+    challenge: Challenge,
+    pub(super) beacon: Option<Beacon>,
+}
 
 /// That connection, once its login has passed.
 pub(crate) struct Kept {
@@ -37,7 +55,13 @@ pub(crate) struct Kept {
 
 impl Default for LoginCredit {
     fn default() -> Self {
-        Self(Credit::new(Instant::now()))
+        let now = Instant::now();
+        Self {
+            credit: Credit::new(now),
+            unanswered: None,
+            next_at: now,
+            has_heard_replica: false,
+        }
     }
 }
 
@@ -46,32 +70,67 @@ impl LoginCredit {
 
     /// Fails with when to ask again.
     pub fn spend(&mut self, now: Instant) -> Result<(), Instant> {
-        self.0.spend(Self::DIAL, now)
+        if now < self.next_at {
+            return Err(self.next_at);
+        }
+        self.credit.spend(Self::DIAL, now)?;
+        let waited = now - *self.unanswered.get_or_insert(now);
+        if self.is_ignored(now) {
+            let longest = LONGEST_GAP[usize::from(self.has_heard_replica)];
+            self.next_at = now + jittered(waited.min(longest));
+        }
+        Ok(())
+    }
+
+    /// Its dials are then as far apart as it has waited, and TCP repeats none.
+    pub fn is_ignored(&self, now: Instant) -> bool {
+        self.unanswered.is_some_and(|since| now > since + LONG)
+    }
+
+    /// A node's machine has answered a dial, after so long.
+    pub fn heard(&mut self, took: Duration) {
+        if took < LONG / 2 {
+            (self.unanswered, self.next_at) = (None, Instant::now());
+        }
     }
 
     pub fn refund(&mut self) {
-        self.0.refund_dial();
+        self.credit.refund_dial();
     }
 
     pub fn dial_failed(&mut self, error: &io::Error) {
         if let Miss::Absent = Miss::of(error) {
             self.refund();
+            self.heard(Duration::ZERO);
         }
     }
 
     /// Every node would carry the plea to the same replicas.
     pub fn registry_is_full(&mut self) {
-        self.0.refused(Self::DIAL, Duration::ZERO, Instant::now());
+        self.credit
+            .refused(Self::DIAL, Duration::ZERO, Instant::now());
     }
 }
 
 impl Wish {
-    pub fn new() -> Self {
-        Self(Challenge::new())
+    /// At a far node, a quorum vouches for it during the login, so that the first derive need not wait for a lease.
+    pub fn new(
+        (address, handshake): (&str, Duration),
+        replicas: &[String],
+        trust: &Arc<Trust>,
+        source: Option<IpAddr>,
+    ) -> Self {
+        let beacon = (handshake > FAR).then(|| {
+            let beacon = Beacon::start(replicas, trust, source);
+            beacon.ask_about([address].into_iter());
+            beacon
+        });
+        let challenge = Challenge::new();
+        Self { challenge, beacon }
     }
 
     pub fn message(&self) -> Vec<u8> {
-        let hello = Hello::new(Some(self.0.nonce), Need::Only);
+        let hello = Hello::new(Some(self.challenge.nonce), Need::Only);
         login::framed(&Stay(hello.protocols()))
     }
 }
@@ -79,7 +138,7 @@ impl Wish {
 impl Kept {
     /// For the lease that its node has been fetching beside the login.
     pub(super) fn challenge(&self) -> Challenge {
-        self.staying.wish.0
+        self.staying.wish.challenge
     }
 
     /// Dials if the node has closed it.
@@ -122,4 +181,18 @@ impl Kept {
         connection.outbox = proof;
         Ok(connection)
     }
+}
+
+#[test]
+fn a_login_that_nobody_answers_dials_rarely_until_a_node_does() {
+    let (mut credit, began) = (LoginCredit::default(), Instant::now());
+    // A renewal's credit is made long before its first dial.
+    let at = |ms: u64| began + Duration::from_millis(3_600_000 + ms);
+    assert!(credit.spend(at(0)).is_ok() && credit.spend(at(8)).is_ok());
+    credit.has_heard_replica = true;
+    let dials = (100..6000).filter(|step| credit.spend(at(10 * step)).is_ok());
+    assert!((4..=12).contains(&dials.count()));
+    credit.heard(Duration::from_millis(140));
+    credit.refund();
+    assert!(credit.spend(at(60_000)).is_ok() && !credit.is_ignored(at(60_000)));
 }

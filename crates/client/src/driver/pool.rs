@@ -1,9 +1,10 @@
 //! The client's connections: which to open, which to use, and which to close.
 //!
 //! At rest there are three: one in use and a warm spare in the home region, and a refuge in the next
-//! nearest. More are opened only when all of those have failed a request, and closed when they fall idle.
+//! nearest. A [crowd](crowd) keeps a second refuge. More are opened only when all of those have failed a request, and closed when they fall idle.
 
 mod apps;
+mod crowd;
 mod dials;
 mod gate;
 mod ignored;
@@ -56,7 +57,9 @@ const FIRST_LEASE_PATIENCE: Duration = Duration::from_millis(110);
 /// While no node answers, none is to blame, and new links would only bring handshakes when they wake.
 const STALL: Duration = Duration::from_secs(12);
 const UPKEEP_BUSY: Duration = Duration::from_millis(250);
-/// Long enough that a fleet's cold start is over first, and that a dead region is seldom dialled.
+/// Until it has a refuge, the loss of its region makes a client late. But a short job needs none.
+const FIRST_REFUGE: Duration = Duration::from_secs(1);
+/// Long enough that a dead region is seldom dialled.
 const REFUGE_INTERVAL: Duration = Duration::from_secs(8);
 
 pub(super) struct Pool {
@@ -96,6 +99,8 @@ pub(super) struct Pool {
     paced_until: Instant,
     /// When the last request was made, unless a pause has ended since.
     requested: Option<Instant>,
+    /// When the requests that are being gathered leave.
+    gathered_at: Instant,
 }
 
 impl Pool {
@@ -116,6 +121,7 @@ impl Pool {
             deaf_at: now,
             paced_until: now,
             requested: None,
+            gathered_at: now,
             doubted: None,
             directions: None,
             seeds: Seeds::new(config.seeds),
@@ -127,7 +133,7 @@ impl Pool {
             upkeep_at: now + UPKEEP_BUSY,
             warm_up_at: Some(now),
             survey_at: now,
-            refuge_at: now + jittered(REFUGE_INTERVAL),
+            refuge_at: now + jittered(FIRST_REFUGE),
         }
     }
 
@@ -148,9 +154,7 @@ impl Pool {
         // anyway, the trip abroad is short beside a second wait at home.
         let enough = if pace == Pace::Instant { 2 } else { 1 };
         let is_crowded = |link: &Link| {
-            let region = |link: &Link| link.member.map(|member| member.region);
-            let alike =
-                |other: &&Link| waiting.contains(&other.id) && region(other) == region(link);
+            let alike = |it: &&Link| waiting.contains(&it.id) && it.region() == link.region();
             waiting.len() >= enough && self.links.iter().filter(alike).count() >= enough
         };
         let rank = |link: &Link| {
@@ -167,9 +171,13 @@ impl Pool {
         // Judged by its peers too: one slow node is hedged early, but a busy cluster is not.
         let peers = usable().filter(|(_, link)| link.health <= best.health);
         let usual = peers.filter_map(|(_, link)| link.usual_wait(pace)).min();
-        let (least, mut most) = pace.patience();
+        let (mut least, mut most) = pace.patience();
         if pace == Pace::Instant {
-            most = most.min(best.prompt());
+            // A spare is timed once, perhaps in a rush. Its neighbour is timed all the time.
+            let neighbours = self.links.iter().filter(|it| it.region() == best.region());
+            let nearest = neighbours.min_by_key(|it| it.quickest).unwrap_or(best);
+            most = most.min(nearest.prompt());
+            least = least.max(self.least_patience(nearest)).min(most);
         }
         let patience = match self.atlas.is_blank() && pace == Pace::Lease {
             true => (FIRST_LEASE_PATIENCE + 2 * best.connection.handshake).min(most),
@@ -203,7 +211,9 @@ impl Pool {
         };
         // One turn carries all that waits, so the other nodes' are kept for later.
         let has_ended = (self.links.iter_mut()).any(|link| link.end_pause_by(now, fresh));
-        self.requested.take_if(|_| has_ended);
+        if has_ended {
+            (self.requested, self.gathered_at) = (None, now);
+        }
         has_ended
     }
 
@@ -225,6 +235,8 @@ impl Pool {
             None => self.credit.earn(pace == Pace::Lease),
         }
         if !link.is_busy(now) {
+            // Or one long pause would forbid every dial for up to 40 s, although its node has room again.
+            self.paced_until = now + self.paced_until.saturating_duration_since(now) / 2;
             self.search.ignored = None;
             spent.inspect(|&spent| self.credit.found(spent));
         }

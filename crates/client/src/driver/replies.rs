@@ -195,7 +195,10 @@ impl Driver {
         if !refused && !link.answers(now) {
             self.pool.credit.found(0);
         }
-        link.replied(id, !refused, now);
+        let wait = link.replied(id, !refused, now);
+        if let Some(wait) = wait.filter(|_| self.pool.credit.is_in_a_crowd()) {
+            link.feel(wait, now);
+        }
         if matches!(reply, Reply::Written(_)) {
             link.wrote = Some(now);
         }
@@ -301,6 +304,7 @@ impl Driver {
         for call in self.calls.values_mut().filter(|call| call.awaits(link.id)) {
             call.starved |= call.operation.pace().may_be_dropped();
         }
+        self.pool.end_gathering(now);
         if !self.lease.is_good() {
             self.lease.retry_now(now);
         }

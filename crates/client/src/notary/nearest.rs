@@ -87,7 +87,7 @@ impl Nearest {
             self.next_at = later;
         } else if let Some(address) = self.waiting.pop_front() {
             self.next_at = now + HEAD_START;
-            let is_first = self.racing.is_empty();
+            let is_first = self.racing.is_empty() && !credit.is_ignored(now);
             self.racing.push(address.clone());
             self.connects.spawn(async move {
                 let reached = async {

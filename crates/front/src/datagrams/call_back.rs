@@ -5,10 +5,11 @@ use std::{sync::Arc, time::Duration};
 use kedge_core::{
     format::Format,
     frames::datagram::pacer::{self, Arrival, BETWEEN_PASSES, PULSE, TICK},
+    lease::LEASE_RENEWAL,
 };
 use kedge_service::turns;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
     Datagrams, Port,
@@ -18,6 +19,8 @@ use super::{
 
 /// A shorter pause makes nobody late, so no app needs to be spared it.
 const WORTH_A_SURVEY: Duration = Duration::from_millis(100);
+/// After so long a loss of the registry, each client has had its keys all along, and has time left to renew its lease.
+const BEARABLE: Duration = LEASE_RENEWAL.checked_div(2).unwrap().saturating_mul(3);
 
 pub(super) fn is_due_a_pause(remote: &Remote, arrival: Arrival) -> bool {
     arrival.is_late() && remote.client.format >= Format::V5
@@ -86,8 +89,13 @@ impl Datagrams {
                     self.port.owes_calls.notify_one();
                 }
             }
+            let service = &self.lane.service;
+            let derives = service.gate.standing().derive_refusal().is_none();
+            if derives && timeout(BEARABLE, self.lane.until_it_serves()).await.is_ok() {
+                continue;
+            }
             self.lane.until_it_serves().await;
-            self.port.pacer.lock().owe_all(self.port.now());
+            (self.port.pacer.lock()).serves_again(service.sessions(), self.port.now());
             self.port.owes_calls.notify_one();
         }
     }

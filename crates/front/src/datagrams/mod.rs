@@ -12,6 +12,7 @@ mod reader;
 mod sessions;
 mod socket;
 mod soundings;
+mod stalled;
 mod survey;
 
 use std::{
@@ -55,6 +56,7 @@ use self::{
     sessions::{Remote, SHARDS},
     socket::{Batch, Route, Socket},
     soundings::Network,
+    stalled::Stalled,
 };
 use crate::{
     connections::{DERIVE_SUM_SECONDS, must_go},
@@ -72,6 +74,7 @@ pub struct Port {
     owes_calls: Notify,
     bound: Instant,
     pacer: Mutex<Pacer>,
+    stalled: Mutex<Stalled>,
     /// Of the sessions, at the last survey.
     paused_percent: AtomicU64,
     /// The apps that are asked for no pause.
@@ -101,6 +104,7 @@ impl Port {
             owes_calls: Notify::new(),
             bound: Instant::now(),
             pacer: Mutex::default(),
+            stalled: Mutex::default(),
             paused_percent: AtomicU64::new(0),
             modest: Mutex::default(),
             spared: Mutex::default(),
@@ -329,6 +333,7 @@ async fn answer(
     let (client, step) = (remote.lock().client.clone(), turns::Step::current());
     let queued = step.began.saturating_duration_since(step.woken);
     arrival.waited += queued;
+    let came = port.now();
     let mut answers = Answers::without_watches(&client);
     {
         let mut remote = remote.lock();
@@ -364,6 +369,13 @@ async fn answer(
         beat.next().await;
     }
     while let Some(done) = answers.pending.next().await {
+        let now = port.now();
+        if Stalled::is_long(now.saturating_sub(came)) && is_crowd(&client.lane) {
+            let delay = port.stalled.lock().delay(came, now);
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+        }
         answers.finish(done);
         answers.finish_ready();
         send(&mut answers);

@@ -93,15 +93,26 @@ async fn a_way_that_has_only_got_longer_does_not_keep_a_fleet_paced() {
     assert!(whole > 0.9 && last > 0.999, "{whole}, and at last {last}");
 }
 
-/// Answers are slower than they were, so each client spends its credit on hedges, and those overload the nodes.
+/// Answers are slower than they were, and hedges would overload the nodes.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "its start is late")]
-async fn known_issue_a_load_that_is_suddenly_near_the_capacity_is_late_at_first() {
+async fn a_load_that_is_suddenly_near_the_capacity_is_on_time_from_its_start() {
     let mut fleet = Fleet::behind_tunnels(DEEP).await;
     let span = fleet.run(3, USUAL).await;
     let share = fleet.share(span).await;
-    assert!(share > 0.8, "it has got worse: {share}");
-    assert!(share > 0.99, "its start is late");
+    assert!(share > 0.99, "{share}");
+}
+
+/// It is too short for a node to ask for pauses.
+#[tokio::test(start_paused = true)]
+async fn clients_that_feel_a_queue_share_datagrams_and_stay_on_time() {
+    let mut fleet = Fleet::used_to_tunnels(DEEP).await;
+    fleet.change_tunnels(|it| it.each_packet = EACH_PACKET / 20);
+    let calm = fleet.run(3, 3 * USUAL).await;
+    fleet.change_tunnels(|it| it.delay = SHALLOW);
+    let span = fleet.run(5, 3 * USUAL).await;
+    let sent = fleet.sent(span.end - 3..span.end) as f64 / fleet.sent(calm) as f64;
+    let share = fleet.share(span).await;
+    assert!(sent < 0.9 && share > 0.999, "{sent} sent, {share} on time");
 }
 
 #[tokio::test(start_paused = true)]

@@ -35,8 +35,11 @@ impl Fleet {
             after > 0.99 && settling > 0.99,
             "{after}, and then {settling}"
         );
-        // On average a client has lost two of its three nodes.
-        assert!(handshakes < 2.4, "{handshakes} handshakes each");
+        // On average a client has lost two thirds of its four nodes.
+        assert!(
+            handshakes < 1.2 * 4.0 * 2.0 / 3.0,
+            "{handshakes} handshakes each"
+        );
         after
     }
 

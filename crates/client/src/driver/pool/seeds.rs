@@ -37,6 +37,11 @@ impl Seeds {
         }
     }
 
+    /// Its node comes first, whatever the registry lists meanwhile.
+    pub fn keep(&mut self, kept: Kept) {
+        (self.kept, self.is_listeds_turn) = (Some(kept.into()), false);
+    }
+
     pub fn replicas(&self) -> Vec<String> {
         replicas_among(&self.all).collect()
     }

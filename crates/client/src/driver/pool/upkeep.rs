@@ -43,7 +43,7 @@ impl Pool {
                 && !self
                     .links
                     .iter()
-                    .any(|link| link.is_home() && link.seems_busy(now))
+                    .any(|link| link.is_home() && link.is_busy(now))
             {
                 self.dial_refuge(Need::Spare, now);
             }
@@ -55,7 +55,7 @@ impl Pool {
             self.warm_up(&Vec::from_iter(joined.copied()), now);
         }
         let is_probing = self.doubt_streams(epoch, now) || is_probing;
-        let refuge = self.atlas.refuge(now);
+        let refuges = self.atlas.refuges(self.refuge_count(), now);
         let is_wanted =
             |link: &Link| !link.outdated && wanted.contains(&link.connection.incarnation);
         let sound = |link: &Link| link.health == Health::Sound;
@@ -79,7 +79,7 @@ impl Pool {
         for link in &mut self.links {
             let is_surplus =
                 link.health == Health::Leaving && stopgap.is_some_and(|(_, id)| id != link.id);
-            let is_refuge = refuge.is_some_and(|node| link.is_current_to(node));
+            let is_refuge = refuges.iter().any(|&node| link.is_current_to(node));
             let done = match link.outdated || link.health == Health::Leaving {
                 true => warm > 0 && !awaits_relief(link) || is_surplus,
                 false => warm >= wanted.len().clamp(1, WARM_LINKS) && now - link.used > LINGER,
@@ -174,7 +174,10 @@ impl Pool {
     /// Nodes whose requests queue have no time for handshakes.
     fn may_dial_spare(&self, now: Instant) -> bool {
         let is_busy = |link: &Link| link.is_busy(now);
-        let are_busy = !self.links.is_empty() && self.links.iter().all(is_busy);
+        let are_busy = match self.credit.is_in_a_crowd() {
+            true => self.links.iter().any(is_busy),
+            false => !self.links.is_empty() && self.links.iter().all(is_busy),
+        };
         self.credit.allows(Claim::Dial(Need::Spare), now)
             && !are_busy
             && !self.is_paced(now)
@@ -202,9 +205,11 @@ impl Pool {
             |link: &&Link| link.is_home() && link.health == Health::Sound && !link.outdated;
         let is_content =
             self.links.iter().filter(is_well).count() >= WARM_LINKS && !self.is_busy(now);
+        let sound = (self.links.iter()).filter(|it| it.health == Health::Sound && !it.outdated);
+        let can_wait = self.credit.is_in_a_crowd() && sound.count() >= WARM_LINKS;
         let spread = match (
             is_content && self.atlas.has_just_joined(node, now),
-            is_stand_in,
+            is_stand_in || can_wait,
         ) {
             (true, _) => MOVE_SPREAD,
             (false, true) => REFUGE_INTERVAL,
@@ -261,8 +266,13 @@ impl Pool {
         let link_to = |node| self.links.iter().find(|link| link.is_current_to(node));
         let candidates = regions.into_iter();
         let candidates = candidates.flat_map(|region| self.atlas.candidates(region, now));
+        let mut candidates = Vec::from_iter(candidates.map(|entry| entry.incarnation));
+        // It has its refuges already, so the loss of its home costs no handshake.
+        let refuges = self.atlas.refuges(self.refuge_count(), now);
+        let is_home = |node| self.atlas.entry(node).map(|it| it.1) == self.atlas.home();
+        candidates.sort_by_key(|node| !is_home(*node) && !refuges.contains(node));
         let held = self.confined_to();
-        let others = (candidates.map(|entry| entry.incarnation)).filter(|it| !held.contains(it));
+        let others = candidates.into_iter().filter(|it| !held.contains(it));
         let mut wanted: Vec<_> = (held.iter().copied().chain(others))
             .filter(|&node| link_to(node).is_none_or(|link| link.health != Health::Leaving))
             .take(WARM_LINKS + 1)
@@ -278,7 +288,8 @@ impl Pool {
     /// The node to turn to when the home region fails. A whole region's clients could not all dial in time.
     fn dial_refuge(&mut self, need: Need, now: Instant) {
         self.refuge_at = now + jittered(REFUGE_INTERVAL);
-        if let Some(node) = self.atlas.refuge(now) {
+        let refuges = self.atlas.refuges(self.refuge_count(), now);
+        if let Some(node) = refuges.into_iter().find(|&it| !self.has(it)) {
             self.dial_node(node, need, now);
         }
         self.dial_unmeasured(need, now);

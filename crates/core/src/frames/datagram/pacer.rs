@@ -32,6 +32,9 @@ const LONG_PAUSE: Duration = Duration::from_secs(1);
 const MOST_GROWTH: f32 = 4.0;
 /// The least and the most in a tick with room.
 const CALLS: (f32, f32) = (2.0, 1024.0);
+/// The calls after an outage come on top of the usual load, and a queue in the network is slow to show. So they take
+/// this long, unless that leaves fewer than so many in a tick.
+const AFTER_AN_OUTAGE: (Duration, f32) = (Duration::from_secs(1), 8.0);
 
 /// A client probes one of its three nodes at a time, so at this much for each session a silent fleet takes about
 /// a sixth of what a thread can answer.
@@ -69,6 +72,8 @@ pub struct Pacer {
     /// In a tick.
     calls: f32,
     unspent: f32,
+    /// In this pass, if that is fewer than usual.
+    most_calls: Option<f32>,
     /// For so long that clients have fallen quiet and are dialling, and no pass has ended since.
     was_silent: bool,
     /// In this pass.
@@ -173,12 +178,13 @@ impl Pacer {
 
     fn lost(&mut self, now: Duration, silence: Duration) {
         self.was_silent |= silence >= LONG_PAUSE;
-        self.owe_all(now);
+        (self.deaf_at, self.most_calls) = (Some(now), None);
     }
 
-    /// The node can't tell who has asked in vain, so each session that it has not answered since gets a call.
-    pub fn owe_all(&mut self, now: Duration) {
-        self.deaf_at = Some(now);
+    /// The node can't tell who has asked in vain, so each of its sessions that it has not answered since gets a call.
+    pub fn serves_again(&mut self, sessions: usize, now: Duration) {
+        let calls = sessions as f32 * TICK.div_duration_f32(AFTER_AN_OUTAGE.0);
+        (self.deaf_at, self.most_calls) = (Some(now), Some(calls.max(AFTER_AN_OUTAGE.1)));
     }
 
     pub fn owes(&self, place: Place, now: Duration) -> bool {
@@ -199,7 +205,7 @@ impl Pacer {
             self.calls /= growth * growth;
             return 0;
         }
-        self.calls = (self.calls * growth).clamp(CALLS.0, CALLS.1);
+        self.calls = (self.calls * growth).clamp(CALLS.0, self.most_calls.unwrap_or(CALLS.1));
         self.unspent = self.unspent.fract() + self.calls;
         self.unspent as usize
     }
@@ -211,7 +217,7 @@ impl Pacer {
 
     /// If it has called every session that waited, their pauses were too long.
     pub fn pass_ended(&mut self, now: Duration) {
-        (self.calls, self.was_silent) = (0.0, false);
+        (self.calls, self.most_calls, self.was_silent) = (0.0, None, false);
         if !std::mem::take(&mut self.has_passed_over) {
             self.booked = now + self.line(now) / 2;
         }
@@ -290,6 +296,15 @@ mod tests {
         assert_eq!(pacer.backlog(MS * 4000, &sieve), QUEUE);
         pacer.pass_ended(MS * 4200);
         assert_eq!(pacer.backlog(MS * 4200, &sieve), Duration::ZERO);
+    }
+
+    #[test]
+    fn the_calls_after_an_outage_take_about_a_second() {
+        let mut pacer = Pacer::default();
+        pacer.serves_again(5000, MS);
+        assert!(pacer.owes(Place::default(), MS));
+        let calls: usize = (0..100).map(|_| pacer.tick(MS)).sum();
+        assert!((4500..=5000).contains(&calls), "{calls}");
     }
 
     #[test]

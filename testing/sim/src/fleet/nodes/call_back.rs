@@ -52,7 +52,8 @@ impl Node {
         let mut is_up = self.registry.is_up.subscribe();
         while is_up.changed().await.is_ok() {
             self.registry.until_up().await;
-            self.pacer.lock().unwrap().owe_all(self.born.elapsed());
+            let sessions = self.sessions.lock().unwrap().len();
+            (self.pacer.lock().unwrap()).serves_again(sessions, self.born.elapsed());
             self.owes_calls.notify_one();
         }
     }
