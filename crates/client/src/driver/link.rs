@@ -340,6 +340,10 @@ impl Link {
         self.awaits_pong &= self.ping_left.is_none();
         self.stalled_until = now;
         (self.meters.iter_mut()).for_each(|it| (it.served, it.timing) = (Some(now), None));
+        self.end_refusal(now);
+    }
+
+    pub fn end_refusal(&mut self, now: Instant) {
         if self.health == Health::Refusing {
             self.set_health(Health::Untried, now);
         }

@@ -228,6 +228,8 @@ impl Pool {
     pub fn answered(&mut self, index: usize, pace: Pace, spent: Option<u8>, now: Instant) {
         let link = &mut self.links[index];
         link.served(pace, now);
+        // A ping would show it too, but that needs a probe, and waiting requests may take them all.
+        link.end_refusal(now);
         // A pong does not count: a node may give one, and then hang up on every request.
         self.search.served();
         match link.paused_until() {

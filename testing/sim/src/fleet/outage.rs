@@ -198,6 +198,23 @@ async fn a_small_fleet_is_on_time_within_a_second_of_its_only_nodes_restart() {
     assert!(late < 2 * AT_ONCE, "{late:?}");
 }
 
+/// Its requests take every probe, so no ping tells it either.
+#[tokio::test(start_paused = true)]
+async fn a_client_that_misses_its_calls_back_learns_from_an_answer_that_its_nodes_serve() {
+    for seed in 0..10 {
+        let mut fleet = Fleet::sized(Udp::Open, seed, (3, 20));
+        fleet.grow(20);
+        fleet.run(20, 10).await;
+        fleet.registry.is_up.send_replace(false);
+        fleet.run(10, 10).await;
+        (fleet.nodes.iter()).for_each(|it| it.loses_calls.store(true, Relaxed));
+        fleet.registry.is_up.send_replace(true);
+        let span = fleet.run(6, 10).await;
+        let share = fleet.share(span.start + 2..span.end).await;
+        assert_eq!(share, 1.0, "seed {seed}");
+    }
+}
+
 /// It can't tell the cut from an overload, in which more probes would keep its nodes down.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it stays late")]

@@ -37,7 +37,7 @@ impl Node {
                     self.pay_for(1).await;
                     let (node, call) = (self.clone(), call.clone());
                     tokio::spawn(async move {
-                        if node.pass(1).await {
+                        if node.pass(1).await && !node.loses_calls.load(Relaxed) {
                             remote.send(&call);
                         }
                     });
