@@ -20,3 +20,4 @@ The first guess was that the mends had caused it, by holding requests to share a
 Keeping a probe for pings was the other option. It would have left a client deaf to the best evidence that it has, and waiting for a second probe.
 
 `a_client_that_misses_its_calls_back_learns_from_an_answer_that_its_nodes_serve` loses the calls back after an outage of 10 s. From 2 to 6 s later, 40% of requests were on time, and now all are.
+In the simulated fleet that also ended the stragglers, under 1%, that were late 3 s after two regions had returned.

@@ -91,10 +91,8 @@ async fn two_regions_come_back_in_two_seconds_for_one_handshake_a_lost_node() {
     fleet.lose_two_regions(20, 2).await;
 }
 
-/// About half of all seeds have some.
 #[test]
-#[should_panic(expected = "some stay late")]
-fn known_issue_stragglers_stay_late_after_two_regions_return() {
+fn no_straggler_stays_late_after_two_regions_return() {
     #[tokio::main(flavor = "current_thread", start_paused = true)]
     async fn on_time(seed: u64) -> f64 {
         let mut fleet = Fleet::settled_from(Udp::Open, seed).await;
@@ -104,7 +102,6 @@ fn known_issue_stragglers_stay_late_after_two_regions_return() {
     }
     for seed in 1..=10 {
         let after = on_time(seed);
-        assert!(after > 0.99, "it has got worse: {after}");
         assert!(after > 0.9999, "some stay late: {after}, with seed {seed}");
     }
 }
