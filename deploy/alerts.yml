@@ -25,6 +25,13 @@ groups:
         annotations:
           summary: A Kedge server needs attention. Run `kedge status`.
 
+      - alert: KedgeWitnessSilent
+        expr: max(kedge_cluster_silent_witnesses) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: A witness does not answer some replica. Without two, writes and restarts wait. Run `kedge status`.
+
       - alert: KedgeNodeTurnedAway
         expr: max(kedge_cluster_nodes - kedge_cluster_serving_nodes) > 0 and max(kedge_cluster_health) == 3
         for: 15m

@@ -1,7 +1,5 @@
 # An outside witness
 
-Witnesses are built, but **not in the product yet**. The code, the model and the manual are one commit, 67f9fd56, on the branch `w-witness`. [What is left](#what-has-run-and-what-is-left) is at the end.
-
 ## The problem
 The promise is that an acknowledged write is never read older, also after disks go back. [The guarantee](the-guarantee.md) kept it only while one member's disk had not.
 And admins had to choose between restarts that wait for every member, and the standing excuse, which gives the protection up. In one trial 8 autoscaled nodes of 14 never returned, and that took two admins.
@@ -9,7 +7,7 @@ And admins had to choose between restarts that wait for every member, and the st
 No rule inside the cluster ends either: [the servers see the same](bugs/limits-of-trust.md) after a power cut and after every disk has gone back. CCF and Signal's SVR2 avoid it by never resuming from disk. ROTE and Nimble ask other machines which state is the latest.
 Key nodes' disks are only a cache of what the registry anchors, so it is enough to guard the end of the registry's log.
 
-That commit's `docs/witnesses.md` has the five rules. This entry has the choices.
+[The manual](../docs/witnesses.md#how-it-works) has the five rules. This entry has the choices.
 
 ## Where a restart is checked
 The first design put it in the cold start: the coordinator sends its group's number and its best log's rank, and the witness compares and stores them in one step.
@@ -83,27 +81,10 @@ The witnesses' round trip runs beside the commit's. One that is farther away tha
 
 ## The model
 `witnesses` in `testing/models` has three witnesses and a fourth that replaces one, claims that reach each separately, clones, plain recoveries, accepted losses with held orders, `--keep`, and a change of admins.
-The registry's disks are one log there, so it has no terms, and the first two points above rest on unit tests. Its seven cases hold, the largest with 6,462,826 states, and each of its 14 rules has a counterexample when it is off. A case with both a replacement and a change of admins did not end in 500 s.
+The registry's disks are one log there, so it has no terms, and the first two points above rest on unit tests. [Its cases and rules](../docs/evidence/models.md) are listed with the others'. A case with both a replacement and a change of admins did not end in 500 s.
 
-## What has run, and what is left
-The commit was rebased last onto [the roll call's return](three-seconds.md). Since then only `cargo check` and the manual's tests have run.
-
-| Before that | Result |
-|---|---|
-| On real processes: every disk rolled back, a power cut, a witness without its disk, new admins, removal, the install guide | Pass |
-| The simulator's 14 set disasters with witnesses, and its 97 without | Pass |
-| The unit tests of `core`, `consensus`, `registry`, `node`, `net`, `server` and `witness` | Pass |
-| 112 other tests on real processes, of recovery and revocation | 57 passed, and the rest were cut short |
-| 400 seeds, on an earlier base, and before a change to how often claims are sent | None failed |
-| 32 mutations, on an earlier base | 31 were caught. `witness-tells-the-former` has a new test, which has not run against it. One more is listed as a survivor |
-
-Before it lands:
-1. Rebase it. Keep the commit's version of this entry.
-2. Run clippy and all of `./test`, above all the `rules` tests, the upgrades from earlier releases, and seeds without witnesses. Then the mutations that begin with `witness-`.
-3. Two things change in every cluster: `status` has a line `Rollbacks`, and a revocation that only an emptied registry took no longer says "Done". Other tests may expect the old words.
-
-After that:
-- 20,000 disasters, a power cut of 60 nodes, and a write's cost between real regions and under load.
+## What is left
+- 20,000 disasters, a tester, a power cut of 60 nodes, and a write's cost between real regions and under load.
 - Seeds with clones, and with witnesses that lie or go back.
 - The witnesses are not told when a Vault token ends itself.
 - Only the leader claims, so a cold start waits if it alone can't reach the witnesses.

@@ -6,7 +6,7 @@ Each time that the list of losses was about to be empty, a review or a tester ad
 1. **[Slots on duty](slots-on-duty.md) narrow the guarantee.** Two of five replicas that run on behind a cut can take in a third with no cold start, and so with no roll call. It needs most slots to be rolled back or declared dead, but 0.6.0 refused there. An untried lead: let a group that lacks most of its slots' processes admit none without a cold start's branch. Or take the duty out.
 2. **Five rules have lost their tests.** Of all 907 mutations, on 9cbfb677, 900 were caught. Five are now marked "A test is owed" in `testing/mutations`: three of the roll call, the lapse of `--accept-loss`, and the plan that was made ahead. No other rule test of their crates catches them. Later rules probably mask them, which is not traced. A sixth guards only formats that are no longer served. `batch-whole-in-the-last-page` needs a race, and survived once on the busy machine.
 3. An ended [Vault token](../docs/vault-port.md) works again if most replicas go back by a moment, and a set of admins that was only signed can `recover`. Both are known issues.
-4. Land the witness, and give it to a tester. It is also the only sound way that is left to restart a second region with no admin and no excuse.
+4. Give [the witnesses](an-outside-witness.md) to a tester. They are also the only sound way that is left to restart a second region with no admin and no excuse.
 5. Trace why the mends for [a lost region](a-region-goes.md) can hold a client's reads for good, and land them.
 6. Then the speed work. For a lone write, one design is reasoned and not built: run the mark file's sync beside the log's, and end the sync when both have. Acks then still cover the file, which they don't if it has a job of its own.
 
@@ -15,7 +15,6 @@ These commits are merged without their changes. `git cherry-pick` brings one bac
 
 | Commit | Holds | Page |
 |---|---|---|
-| 67f9fd56 | The witness, whole, with its model and manual. No tester has seen it | [An outside witness](an-outside-witness.md) |
 | 9cbfb677 | Clients that send less in a queue. A killed region has 17 to 39 late requests, from 31,387. One fault test fails | [A region goes](a-region-goes.md) |
 | 86911531, eba512c3, ebdb687b | Sessions that open in datagrams: the carrier, the node's side and a benchmark | [The opening](opening-in-datagrams.md) |
 | cc0f9ac8 | A service that needs no admin. Its tests have never run | [What a platform lacks](what-a-platform-still-lacks.md) |

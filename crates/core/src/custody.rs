@@ -15,6 +15,7 @@ use crate::{
     policy::{ClientId, Policy, Standing},
     roots::{RootChange, Roots},
     trust::{AdminSet, Endorsed, NotEndorsed, TrustRoot},
+    witnesses::Witnesses,
 };
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +55,8 @@ pub struct Custody {
     /// The last of those words that turned them off.
     #[serde(with = "crate::format::since_6")]
     pub renewals_ended: Option<Standing>,
+    #[serde(with = "crate::format::since_7")]
+    pub witnesses: Witnesses,
 }
 
 /// How long a certificate can outlast its certifier: the default lifetime, so that the usual ones run their course.
@@ -118,6 +121,8 @@ pub enum CustodyChange {
     MarkRenewals(ClientId, Standing),
     /// As `Dismiss`, and what the key has certified ends at once.
     Disown(PublicKey),
+    /// The registry's own.
+    Witnesses(Witnesses),
 }
 
 impl Custody {
@@ -219,6 +224,7 @@ impl Custody {
                 (self.renewal_mark, self.renewals) = (Some(mark), Some(word));
                 self.renewals_ended = Some(word).filter(|it| it.revoked).or(self.renewals_ended);
             }
+            CustodyChange::Witnesses(witnesses) => self.witnesses = witnesses,
             CustodyChange::BackedUp(note) => self.last_backup = Some(note),
             CustodyChange::Roots(change) => self.roots.apply(change),
             CustodyChange::Guard(guard) => self.guards.push(guard),
@@ -306,6 +312,9 @@ impl fmt::Display for CustodyChange {
             Self::Escrow(escrow) => escrow.statement.fmt(f),
             Self::Roots(change) => change.fmt(f),
             Self::Guard(_) => f.write_str("do what only the registry may do with the disks' keys"),
+            Self::Witnesses(_) => {
+                f.write_str("do what only the registry may do with the witnesses")
+            }
             Self::Grace(..) | Self::MarkRenewals(..) => {
                 f.write_str("do what only the registry may do with certificates' ends")
             }

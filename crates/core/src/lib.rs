@@ -6,7 +6,7 @@
 //! | For | Read |
 //! |---|---|
 //! | Keys | [`derive`](mod@derive), [`genesis`], [`generations`], [`named`], [`crypto`] |
-//! | Who may take part | [`trust`], [`attest`], [`custody`], [`policy`], [`view`], [`seats`], [`dropping`] |
+//! | Who may take part | [`trust`], [`attest`], [`custody`], [`policy`], [`view`], [`seats`], [`dropping`], [`witnesses`] |
 //! | The data | [`write`](mod@write), [`revise`], [`stages`], [`query`], [`log`], [`carry`] |
 //! | A node and the registry | [`session`], [`proof`], [`status`], [`audit`] |
 //! | A client and a node | [`frames`], [`lease`], [`beacon`], [`bearer`], [`limits`], [`error`] |
@@ -61,4 +61,5 @@ pub mod usage;
 pub mod view;
 pub mod warm;
 pub mod wire;
+pub mod witnesses;
 pub mod write;

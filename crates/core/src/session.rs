@@ -85,6 +85,8 @@ pub enum ToRegistry {
     Prove(Box<Proof>),
     /// At format 7, for that member.
     Handover(IncarnationId, Handover),
+    /// At format 7, with witnesses. Answered by [`ToNode::Witnessed`], once that has a higher version than this.
+    AwaitWitnesses(u64),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -245,6 +247,17 @@ pub enum ToNode {
     Idle(Box<Header>),
     /// At format 7, from that member.
     Handover(IncarnationId, Handover),
+    /// At format 7. It also comes unasked while the witnesses are stalled.
+    Witnessed(Witnessed),
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Witnessed {
+    /// The first epoch of the registry's branch.
+    pub branch: u64,
+    /// No rollback can lose a write up to this one unnoticed.
+    pub version: u64,
+    pub are_stalled: bool,
 }
 
 pub const FOLLOW_FOR: Duration = Duration::from_millis(1500);

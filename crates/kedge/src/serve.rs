@@ -4,7 +4,7 @@ use std::{io, path::PathBuf, process, thread};
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
-use kedge_server::{authority, node, replica};
+use kedge_server::{authority, node, replica, witness};
 
 #[derive(Args)]
 pub struct Serve {
@@ -26,6 +26,8 @@ enum Role {
     Registry,
     /// A key node
     Node,
+    /// A witness, outside the cluster
+    Witness,
 }
 
 impl Serve {
@@ -40,6 +42,7 @@ impl Serve {
             Role::Authority => authority::run(&self.config),
             Role::Registry => replica::run(&self.config),
             Role::Node => node::run(&self.config),
+            Role::Witness => witness::run(&self.config),
         }
     }
 }

@@ -29,6 +29,10 @@ deploy() {
   "$(type -P kedge)" serve "$1" "machines/$1-$3/server.toml" --stop-with-stdin <&3 2>"machines/$1-$3.log" &
   echo $! >>"machines/$3.pids"
 }
+witness() {
+  until [ -s "machines/witness-$1/data/id" ]; do sleep 0.1; done
+  echo "$(cat "machines/witness-$1/data/id")@$1:7420"
+}
 "#;
 
 #[test]
@@ -125,4 +129,5 @@ fn the_guide_makes_a_cluster_that_survives_the_loss_of_a_region() {
         status()["regions"]["east"]["serving"] == 0
     });
     assert_eq!(status()["health"], "at_risk");
+    assert_eq!(status()["guarantee"], "witnesses");
 }

@@ -67,3 +67,4 @@ mod truth;
 mod turns;
 mod unused;
 mod upgrade;
+mod witnesses;

@@ -36,7 +36,7 @@ const READ_BYTES: usize = 32 << 10;
 /// It would hand over 64 KiB at a time, and each call wakes the receiver. Only a backlog takes this memory.
 const WRITE_BYTES: usize = 256 << 10;
 
-/// The P-256 key that a process makes when it boots, and never stores.
+/// The P-256 key that a process makes when it boots. Only a witness stores it.
 pub struct BootKey(KeyPair);
 
 /// What a process says that it is. Only a replica's claim comes with proof.
@@ -46,6 +46,7 @@ pub enum Badge {
     Replica(Signed<ReplicaPass>),
     Authority,
     Admin,
+    Witness,
 }
 
 /// A checked [`Badge`]. Anyone may claim any role but `Replica`; it only says which messages to expect.
@@ -55,6 +56,7 @@ pub enum Role {
     Replica { slot: u8 },
     Authority,
     Admin,
+    Witness,
 }
 
 /// The process at the other end of a link.
@@ -112,6 +114,13 @@ impl BootKey {
             KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
                 .expect("the system's random generator works"),
         )
+    }
+
+    /// The reverse of [`Self::private_key`].
+    pub fn from_pkcs8(der: &[u8]) -> Option<Self> {
+        let key = KeyPair::try_from(der).ok();
+        key.filter(|it| it.is_compatible(&rcgen::PKCS_ECDSA_P256_SHA256))
+            .map(Self)
     }
 
     pub fn id(&self) -> IncarnationId {
@@ -251,6 +260,7 @@ impl Endpoint {
             Badge::Node => Role::Node,
             Badge::Authority => Role::Authority,
             Badge::Admin => Role::Admin,
+            Badge::Witness => Role::Witness,
             Badge::Replica(pass) => match pass.verify(&self.registry, &self.cluster) {
                 Ok(pass) if pass.incarnation == id => Role::Replica { slot: pass.slot },
                 _ => return Err(LinkError::BadPass),

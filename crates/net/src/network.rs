@@ -151,6 +151,11 @@ impl Network {
         self.send_on(Route::Slot(slot), Some(address), frame::whole(message));
     }
 
+    /// Sends to exactly this witness, dialling `address` if no link to it is healthy.
+    pub fn send_to_witness(&self, to: IncarnationId, address: &str, message: Bytes) {
+        self.send_on(Route::Witness(to), Some(address), frame::whole(message));
+    }
+
     /// Dials the registry slot, unless a link to it is healthy.
     pub fn reach_slot(&self, slot: u8, address: &str) {
         let route = Route::Slot(slot);
@@ -311,6 +316,9 @@ impl<I: Inbox> Tasks<I> {
             match route {
                 Route::Slot(slot) if !passing && !std::mem::replace(&mut warned, true) => {
                     tracing::warn!("{address:?} is not registry slot {slot}: {error}");
+                }
+                Route::Witness(id) if !passing && !std::mem::replace(&mut warned, true) => {
+                    tracing::warn!("{address:?} is not witness {id}: {error}");
                 }
                 _ => tracing::debug!("cannot reach {address:?}: {error}"),
             }

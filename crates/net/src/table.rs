@@ -16,6 +16,7 @@ pub(crate) enum Route {
     Node(IncarnationId, Lane),
     /// Whichever process shows a pass for this registry slot.
     Slot(u8),
+    Witness(IncarnationId),
 }
 
 pub(crate) struct Table {
@@ -30,7 +31,7 @@ impl Route {
     pub(crate) fn lane(self) -> Lane {
         match self {
             Self::Process(_, lane) | Self::Node(_, lane) => lane,
-            Self::Slot(_) => Lane::Fast,
+            Self::Slot(_) | Self::Witness(_) => Lane::Fast,
         }
     }
 
@@ -43,6 +44,7 @@ impl Route {
             // † Only this role is vetted, and the same key could come back under another.
             (Role::Node, _) => Some(Self::Node(peer.id, lane)),
             (Role::Replica { slot }, Lane::Fast) => Some(Self::Slot(slot)),
+            (Role::Witness, Lane::Fast) => Some(Self::Witness(peer.id)),
             _ => None,
         };
         std::iter::once(Self::Process(peer.id, lane)).chain(by_role)

@@ -30,9 +30,10 @@ use kedge_core::{
     roots::RootChange,
     trust::{Endorsed, Succession},
     view::View,
+    witnesses::Witness,
 };
 pub use logbook::Logbook;
-pub use loss::Loss;
+pub use loss::{Loss, Missing};
 pub use outlook::{Footing, Outlook};
 pub use receipts::Receipts;
 pub(crate) use revocations::Target;
@@ -42,11 +43,15 @@ use serde::{Deserialize, Serialize};
 pub use settings::{Setting, Settings};
 pub use status::{
     AuthorityStatus, Margin, NodeStatus, Outsider, Removal, ReplicaProcess, ReplicaStatus, Status,
+    WitnessReport, WitnessStatus,
 };
 pub(crate) use terms::{Delegates, When};
 
 /// What an order is pending for when [`Call::Insist`] can help.
 pub const NOT_TAKEN_UP: &str = "the sequencer has not yet taken it up";
+/// Follows the advice to start them.
+pub const LOST_WITNESSES: &str =
+    "or if two are lost for good, run `kedge witness remove --accept-loss`";
 /// Ends what a recovery waits for when only time has to pass.
 pub const GOES_ON_SOON: &str = "the recovery will go on without in a moment";
 /// Begins a refusal that goes by what one replica sees now. A copy of the order that was passed on earlier may still be carried out.
@@ -327,6 +332,10 @@ pub enum Action {
     OpenVaultPort(kedge_core::policy::VaultTerms),
     /// It ends every token.
     CloseVaultPort,
+    /// Three, or none. Done once most of them know of it, and most of those before.
+    SetWitnesses(Vec<Witness>),
+    /// Goes on without any, and without telling them.
+    AbandonWitnesses,
 }
 
 impl Action {
@@ -339,6 +348,9 @@ impl Action {
             Self::LeaseDecrypts(..) | Self::ApplyPolicy(_) => Format::V5,
             Self::ExcuseAbsent(_) => Format::V6,
             Self::LeaseDerives(..) | Self::OpenVaultPort(_) | Self::CloseVaultPort => Format::V7,
+            Self::SetWitnesses(_)
+            | Self::AbandonWitnesses
+            | Self::Custody(CustodyChange::Witnesses(_)) => Format::V7,
             Self::Custody(
                 CustodyChange::Disown(_)
                 | CustodyChange::MarkRenewals(..)
@@ -502,6 +514,16 @@ impl fmt::Display for Action {
             Self::ExcuseAbsent(false) => {
                 f.write_str("let restarts and recoveries wait for the members that are off")
             }
+            Self::SetWitnesses(members) if members.is_empty() => f.write_str(
+                "remove the witnesses, so that a rollback of every disk goes unnoticed",
+            ),
+            Self::SetWitnesses(members) => {
+                f.write_str("make these the witnesses:")?;
+                members.iter().try_for_each(|it| write!(f, " {it}"))
+            }
+            Self::AbandonWitnesses => f.write_str(
+                "go on without the witnesses' word, although the cluster may have lost writes and revocations that only they remember",
+            ),
             Self::CancelRemoval => f.write_str("cancel the pending removal"),
             Self::SetTime(SetTime {
                 cluster_ms,

@@ -44,7 +44,10 @@ impl Registry {
     pub fn bearing(&self) -> Bearing {
         let state = self.state();
         // † During a recovery the view may lack revocations.
-        let stand = self.group.stand().filter(|_| state.is_open());
+        let stand = self
+            .group
+            .stand()
+            .filter(|_| state.is_open() && !state.awaits_witnesses());
         Bearing {
             stand: stand.map(|stand| Stand {
                 id: stand.id,

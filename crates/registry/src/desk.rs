@@ -539,9 +539,8 @@ impl Registry {
                 None if state.has_replaced(&order.signed.order) => {
                     Some(Answer::Refused(OVERTAKEN.into()))
                 }
-                None if is_recovery => {
-                    (state.is_open()).then(|| self.done(&order.signed.order, state.view.epoch))
-                }
+                None if is_recovery => (state.is_open() && !state.awaits_witnesses())
+                    .then(|| self.done(&order.signed.order, state.view.epoch)),
                 // † Until then the sequencer may not know of it, and take the client's writes.
                 None if order.signed.order.action.terms().cuts_clients
                     && !state.is_judged(record.epoch) =>
@@ -552,6 +551,8 @@ impl Registry {
                     None
                 }
                 None if self.awaits_removal(order) => None,
+                // † Until then every disk could go back to before it, unnoticed.
+                None if self.is_unwitnessed(order) => None,
                 None => Some(self.done(&order.signed.order, record.epoch)),
             };
         }
@@ -567,6 +568,18 @@ impl Registry {
         if let Err(why) = checked {
             return Some(Answer::Refused(why));
         }
+        if let (Action::SetWitnesses(members), false) =
+            (&order.signed.order.action, order.is_on_its_way)
+        {
+            if let Err(why) = self.try_witnesses(members) {
+                return Some(Answer::Refused(format!("{FOR_NOW}{why}")));
+            }
+            // A wrong id or address would stop all writes.
+            if !self.silent_among(members.iter()).is_empty() {
+                return None;
+            }
+        }
+        let state = self.state();
         let among = order.signed.spared_among.clone();
         let checked = (state.check_renewers(&order.signed.order.action, &self.trust))
             .and_then(|()| state.check_certifiable(&order.signed.order.action, &self.trust))
@@ -592,6 +605,14 @@ impl Registry {
         (matches!(action, Action::Revoke(_)) && action.terms().cuts_clients)
             && self.state().is_open()
             && !self.genesis.admits(&self.state().view.secret)
+    }
+
+    fn is_unwitnessed(&self, order: &Pending) -> bool {
+        let (state, action) = (self.state(), &order.signed.order.action);
+        let is_changing =
+            matches!(action, Action::SetWitnesses(_)) && state.witnesses().former.is_some();
+        (state.record_of(&order.hash))
+            .is_some_and(|it| is_changing || !self.is_witnessed(it.number))
     }
 
     /// An issuer gets no status, so its order is done only once its nodes have gone.
@@ -623,9 +644,24 @@ impl Registry {
     fn obstacle_to(&self, order: &Pending) -> String {
         match self.state().record_of(&order.hash) {
             Some(_) if self.awaits_removal(order) => AWAITS_REMOVAL.into(),
+            Some(it)
+                if self.state().is_open()
+                    && self.is_unwitnessed(order)
+                    && self.state().is_judged(it.epoch) =>
+            {
+                self.wait_for_witnesses()
+            }
             Some(_) if self.state().is_open() => NOT_TAKEN_UP.into(),
             None if self.awaits_recovery(order) => BEFORE_GENESIS.into(),
             None if self.state().defers(&order.signed.order.action) => ON_PROBATION.into(),
+            None if let Action::SetWitnesses(members) = &order.signed.order.action
+                && let silent @ [_, ..] = &self.silent_among(members.iter())[..] =>
+            {
+                format!(
+                    "no witness with that id answers at {}: start it, and check its id, its address and its trust root",
+                    silent.join(" or ")
+                )
+            }
             _ => self.obstacle(),
         }
     }

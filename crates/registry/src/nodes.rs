@@ -109,6 +109,11 @@ impl Nodes {
         self.anchorer.take_if(|(anchorer, _)| anchorer == id);
     }
 
+    pub fn at_home(&self, now: Duration) -> impl Iterator<Item = IncarnationId> {
+        let is_at_home = move |at: &Option<Duration>| at.is_some_and(|at| now < at + AT_HOME_FOR);
+        (self.linked.iter()).filter_map(move |(id, at)| is_at_home(at).then_some(*id))
+    }
+
     pub fn anchor_decided(&mut self, from: IncarnationId) {
         if let Some((anchorer, is_owed)) = &mut self.anchorer {
             *is_owed |= *anchorer == from;
@@ -151,6 +156,7 @@ impl Registry {
             ToRegistry::FetchCarried => self.ask(from, true, Ask::Carried(0)),
             ToRegistry::FetchCarriedAbove(height) => self.ask(from, true, Ask::Carried(height)),
             ToRegistry::Follow => _ = self.nodes.followers.insert(from, self.now() + FOLLOW_FOR),
+            ToRegistry::AwaitWitnesses(known) => self.await_witnesses(from, known),
             ToRegistry::Links(links) => self.links(from, links),
             ToRegistry::Handover(to, message) => self.pass_on(from, to, message),
             ToRegistry::Anchor(anchor)
@@ -227,7 +233,7 @@ impl Registry {
         let is_era_stored =
             (state.stored_version).is_some_and(|it| it >> ERA_SHIFT == u64::from(state.view.era));
         // † Nodes serve on this word, without any anchor.
-        let are_all_heard = self.census.awaited(state).is_empty();
+        let are_all_heard = self.census.awaited(state).is_empty() && !state.awaits_witnesses();
         // † Until those writes are anchored again, a read could miss one that was acknowledged.
         let may_read = self.census.lets_read(state);
         let (census, outputs) = (&self.census, &mut self.outputs);
@@ -354,6 +360,10 @@ impl Registry {
         if stamp.epoch < self.state().view.branches.since_epoch() {
             return questions.into_iter().for_each(|it| self.rounds.push(it));
         }
+        // † Old disks may have forgotten a revocation, so no node gets a lease or its keys.
+        if self.state().awaits_witnesses() {
+            return questions.into_iter().for_each(|it| self.rounds.hold(it));
+        }
         stamp.leader = self.leader_slot();
         let freshness = self.freshness(stamp.time_ms);
         for question in questions.extract_if(.., |it| it.ask.awaits_time(freshness, &self.time)) {
@@ -401,6 +411,9 @@ impl Registry {
     }
 
     pub(crate) fn release_held(&mut self) {
+        if self.state().awaits_witnesses() {
+            return;
+        }
         let (freshness, time) = (self.freshness(self.state().time_ms), self.time);
         self.rounds
             .release(|ask| !ask.awaits_time(freshness, &time));

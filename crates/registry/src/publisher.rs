@@ -3,7 +3,7 @@
 use std::{cell::OnceCell, sync::Arc};
 
 use kedge_core::{
-    crypto::{Signed, SigningKey},
+    crypto::{Signed, SigningKey, Statement},
     ids::{ClusterId, Hash},
     lease::{Lease, LeaseTerms, MerkleTree, Roster},
     view::{SignedView, View, ViewSeal, ViewUpdate},
@@ -38,6 +38,10 @@ impl Publisher {
 
     pub fn key(&self) -> &SigningKey {
         &self.key
+    }
+
+    pub fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
+        self.key.sign(&self.cluster, statement)
     }
 
     /// Returns whether the view is another.

@@ -71,6 +71,7 @@ impl Registry {
             issuers_of_dropped: state.dropped.iter().filter_map(|it| it.issuer).collect(),
             forgotten_successions: Vec::new(),
             receipts: Default::default(),
+            witnesses: self.witness_report(),
             time_in_doubt: (self.freshness(state.time_ms).span()).filter(|it| it.is_wide()),
             wrong_clocks: self.time.wrong_clocks(),
             recovery: self.recovery_progress(),

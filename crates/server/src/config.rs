@@ -1,4 +1,4 @@
-//! The three servers' configuration files. The host controls them, so no setting weakens a check.
+//! The servers' configuration files. The host controls them, so no setting weakens a check.
 
 use std::{
     net::SocketAddr,
@@ -19,6 +19,17 @@ pub struct AuthorityConfig {
     pub trust_root: PathBuf,
     /// An [`files::AuthorityKey`].
     pub key: PathBuf,
+    pub listen: SocketAddr,
+    pub metrics: Option<SocketAddr>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WitnessConfig {
+    pub trust_root: PathBuf,
+    pub data: PathBuf,
+    /// The replicas' addresses. It dials them only to learn of more changes of admins than a handshake has room for.
+    pub registry: Vec<String>,
     pub listen: SocketAddr,
     pub metrics: Option<SocketAddr>,
 }
@@ -120,6 +131,16 @@ impl ConfigFile for AuthorityConfig {
 
     fn check(&self) -> Result<()> {
         Ok(())
+    }
+}
+
+impl ConfigFile for WitnessConfig {
+    fn paths(&mut self) -> Vec<&mut PathBuf> {
+        vec![&mut self.trust_root, &mut self.data]
+    }
+
+    fn check(&self) -> Result<()> {
+        check_addresses("registry", &self.registry)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The servers: each joins a protocol that does no I/O to sockets, a disk, a clock and signals.
 //!
-//! Start at [`node::run`], [`replica::run`] or [`authority::run`]. Each reads its [`config`]; the first two
+//! Start at [`node::run`], [`replica::run`], [`authority::run`] or [`witness::run`]. Each reads its [`config`]; the first two
 //! then `boot`, and loop in their `driver`. The operators' commands use the rest: [`admin`] reaches the
 //! registry, [`files`] and [`x509`] hold credentials, and [`overview`] turns a status into a verdict.
 
@@ -29,6 +29,7 @@ mod request;
 mod retirements;
 mod successions;
 pub mod vetting;
+pub mod witness;
 pub mod x509;
 
 pub use process::{listen, raise_open_files_limit};

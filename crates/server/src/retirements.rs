@@ -25,7 +25,7 @@ const TELL_EVERY: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(5);
 const RECEIPT_BYTES: usize = 64;
 
-/// From a replica to an authority. One of release 0.5.0 or earlier does not answer it.
+/// From a replica to an authority or a witness. An authority of release 0.5.0 or earlier does not answer it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Tidings {
     evidence: Evidence,
@@ -39,12 +39,10 @@ pub(crate) async fn keep_telling(
     vetting: Arc<Vetting>,
 ) {
     loop {
-        if let Some(memo) = vetting.memo().filter(|it| it.departs_from(vetting.trust())) {
-            let evidence = evidence.clone();
+        if let Some(tidings) = Tidings::of(&evidence, &vetting) {
             let tell = async {
                 let mut connection = Connection::open(&endpoint, &authority).await?;
-                let tidings = wire::encode(&Tidings { evidence, memo });
-                connection.send(tidings.into()).await?;
+                connection.send(wire::encode(&tidings).into()).await?;
                 anyhow::Ok(connection.receive(RECEIPT_BYTES).await?)
             };
             // `status` already names an authority that fails.
@@ -58,6 +56,15 @@ pub(crate) async fn keep_telling(
 pub(crate) type Told = BTreeMap<u8, Arc<RegistryMemo>>;
 
 impl Tidings {
+    /// `None` while the trust root says it all.
+    pub(crate) fn of(evidence: &Evidence, vetting: &Vetting) -> Option<Self> {
+        let memo = vetting
+            .memo()
+            .filter(|it| it.departs_from(vetting.trust()))?;
+        let evidence = evidence.clone();
+        Some(Self { evidence, memo })
+    }
+
     /// Returns whether they count as their slot's word.
     pub(crate) fn take(
         mut self,

@@ -88,6 +88,7 @@ pub fn config(input: &[u8]) {
         let _ = AuthorityConfig::load(path);
         let _ = ReplicaConfig::load(path);
         let _ = NodeConfig::load(path);
+        let _ = kedge_server::config::WitnessConfig::load(path);
         let _ = TrustRoot::read(path);
         let _ = PlatformCredential::read(path);
     });

@@ -16,6 +16,7 @@ mod registry;
 mod seeds;
 mod store;
 mod text;
+mod witness;
 
 /// Room for a target's own fixtures, and for what a decoder reserves on a length's word.
 const FREE_BYTES: u64 = 8 << 20;
@@ -46,6 +47,7 @@ targets! {
     datagrams::datagrams from datagram_seeds,
     registry::stranger from stranger_seeds,
     registry::registry_log from log_seeds,
+    witness::witness from witness_seeds,
     http::http_framing from framing_seeds,
     http::http_head from head_seeds,
     http::http_body from body_seeds,

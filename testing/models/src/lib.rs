@@ -14,6 +14,7 @@ pub mod opening;
 pub mod registry;
 pub mod roll;
 pub mod rotation;
+pub mod witnesses;
 
 mod case;
 mod set;
@@ -35,6 +36,7 @@ pub fn cases() -> Vec<Case> {
         foundings::cases,
         roll::cases,
         opening::cases,
+        witnesses::cases,
     ];
     models.into_iter().flat_map(|cases| cases()).collect()
 }

@@ -2,7 +2,7 @@
 
 use kedge_models::{
     Case, anchor, dropping, early, foundings, genesis, membership, opening, registry, roll,
-    rotation,
+    rotation, witnesses,
 };
 
 #[test]
@@ -59,6 +59,11 @@ fn the_roll_call_keeps_the_guarantee_and_needs_each_rule() {
 #[test]
 fn opening_in_datagrams_is_safe_and_needs_each_rule() {
     check(opening::cases());
+}
+
+#[test]
+fn witnesses_keep_their_guarantee_and_need_each_rule() {
+    check(witnesses::cases());
 }
 
 fn check(cases: Vec<Case>) {

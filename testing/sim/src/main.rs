@@ -29,6 +29,9 @@ struct Arguments {
     /// For `seeds` and `replay`: rounds in which any disks go back, in place of a storm of faults
     #[arg(long, global = true)]
     rollbacks: bool,
+    /// With `--rollbacks`: the cluster has witnesses
+    #[arg(long, global = true, requires = "rollbacks")]
+    witnesses: bool,
     /// For `seeds` and `replay`: faults that are never undone, and rolling replacements
     #[arg(long, global = true, conflicts_with = "rollbacks")]
     lasting: bool,
@@ -77,9 +80,11 @@ fn main() -> ExitCode {
         command,
         trace,
         rollbacks,
+        witnesses,
         lasting,
     } = Arguments::parse();
     let run = match (rollbacks, lasting) {
+        (true, _) if witnesses => rollbacks::run_with_witnesses,
         (true, _) => rollbacks::run,
         (_, true) => lasting::run,
         _ => run,

@@ -12,6 +12,7 @@ mod rivals;
 mod scripts;
 mod stage;
 mod tending;
+mod witnesses;
 
 use std::hash::Hasher;
 
@@ -33,6 +34,15 @@ use crate::{
 };
 
 pub fn run(seed: u64) -> Report {
+    run_with(seed, false)
+}
+
+/// The witnesses stop, lag, and are lost or replaced, but never go back.
+pub fn run_with_witnesses(seed: u64) -> Report {
+    run_with(seed, true)
+}
+
+fn run_with(seed: u64, wants_witnesses: bool) -> Report {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let layout = Layout {
         replicas: [1, 3, 3, 3, 3, 5][rng.random_range(0..6)],
@@ -46,6 +56,7 @@ pub fn run(seed: u64) -> Report {
     // The promises hold from the raise on.
     let format = [Format::OLDEST, Format::NEWEST][usize::from(!rng.random_ratio(1, 4))];
     let mut stage = Stage::new(World::at_format(layout, format, rng));
+    stage.wants_witnesses = wants_witnesses;
     // The standing excuse hides every fault of the roll call, and lets more histories part.
     let is_excused = seed.is_multiple_of(3);
     let violation = violation_in(|| play(&mut stage, seed % 4 == 1, is_excused));
@@ -75,11 +86,19 @@ fn play(stage: &mut Stage, drops_silent: bool, excuses_absent: bool) -> Checked 
         stage.world.await_service(PATIENCE)?;
     }
     stage.is_hostile = true;
+    let mut is_calm = true;
     for round in 0..stage.world.rng.random_range(3..=5) {
         tracing::info!("round {round}");
+        if stage.wants_witnesses && is_calm {
+            stage.renew_witnesses()?;
+        }
+        is_calm = false;
         for _ in 0..stage.world.rng.random_range(1..=3) {
             stage.work(2 * SECOND)?;
             stage.chore()?;
+        }
+        if stage.wants_witnesses && stage.world.one_in(3) {
+            stage.tend_witnesses()?;
         }
         if stage.world.one_in(3) {
             stage.trespass()?;
@@ -88,6 +107,10 @@ fn play(stage: &mut Stage, drops_silent: bool, excuses_absent: bool) -> Checked 
         let (mut lots, is_site_lost) = (stage.draw_lots(), stage.world.one_in(4));
         if is_site_lost {
             stage.lose_a_site(&mut lots);
+        }
+        if stage.wants_witnesses {
+            stage.take_everything_back(&mut lots);
+            stage.harm_witnesses();
         }
         stage.strike(&lots);
         stage.plan_returns();
@@ -118,6 +141,7 @@ fn play(stage: &mut Stage, drops_silent: bool, excuses_absent: bool) -> Checked 
                     stage.follow_while_it_moves(span, |_| true)?;
                 }
                 stage.demand_recovery()?;
+                is_calm = true;
             }
         }
     }

@@ -43,3 +43,25 @@ fn no_rounds_of_rollbacks_break_a_promise() {
     let last = last.expect("some seeds ran");
     assert_eq!(rollbacks::run(last.seed), last);
 }
+
+#[test]
+fn with_witnesses_only_a_shown_loss_excuses_an_older_answer() {
+    let mut counts = BTreeMap::<String, u64>::new();
+    run_many(rollbacks::run_with_witnesses, 0..12, 4, |it| {
+        let seed = it.seed;
+        assert_eq!(
+            it.violation, None,
+            "see `kedge-sim --rollbacks --witnesses replay {seed}`"
+        );
+        for (name, count) in it.counts {
+            *counts.entry(name).or_default() += count;
+        }
+    });
+    for kind in [
+        "witnesses named",
+        "witnesses replaced",
+        "recoveries with a shown loss",
+    ] {
+        assert!(counts.contains_key(kind), "{counts:#?}");
+    }
+}

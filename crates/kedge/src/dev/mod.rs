@@ -4,6 +4,7 @@ mod migration;
 mod plan;
 mod processes;
 mod setup;
+mod witnesses;
 
 use std::{
     fs::{self, File},
@@ -89,6 +90,7 @@ pub fn restore(dir: &Path, opened: Opened<'_>) -> Result<Report> {
         dir: dir.into(),
         nodes: Some(3),
         registries: None,
+        witnesses: None,
         regions: None,
         vault_ports: opened.contents.policy.vault.is_some(),
     };
@@ -175,6 +177,7 @@ fn await_service(
                 let serves = |id| nodes.iter().any(|node| node.id == id && node.serving);
                 if status.confirmed && processes.nodes().all(|(id, _)| serves(id)) {
                     operator.learn(&status)?;
+                    witnesses::name_once(layout, &mut operator, &status, deadline)?;
                     layout.issue_certificates(&operator)?;
                     return Ok(status);
                 }
@@ -219,6 +222,9 @@ fn manifest(layout: &Layout, processes: &Processes, status: &Status) -> Value {
                 machine::Address::loopback(port.get())
             ));
         }
+        if let Some(witness) = witnesses::running_at(server) {
+            (entry["id"], entry["address"]) = (json!(witness.id), json!(witness.address));
+        }
         entry
     };
     let each = |role: &str| -> Vec<_> { processes.of_role(role).map(describe).collect() };
@@ -236,6 +242,7 @@ fn manifest(layout: &Layout, processes: &Processes, status: &Status) -> Value {
         "authority": {"pid": authority.pid(), "command": authority.server.command},
         "registry": each("registry"),
         "nodes": each("node"),
+        "witnesses": each("witness"),
     })
 }
 

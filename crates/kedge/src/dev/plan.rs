@@ -32,11 +32,17 @@ pub struct Plan {
     pub nodes: u16,
     pub registries: u16,
     regions: Vec<String>,
-    /// The authority's. The replicas' follow, then the nodes'.
+    /// The authority's. The replicas' follow, then the nodes' and the witnesses'.
     first_port: u16,
     /// Then each node's port for Vault's clients comes last.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_vault_ports: bool,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub witnesses: u16,
+}
+
+fn is_zero(count: &u16) -> bool {
+    *count == 0
 }
 
 impl Plan {
@@ -63,11 +69,13 @@ impl Plan {
         ensure!(
             asked.nodes.is_none_or(|it| it == plan.nodes)
                 && asked.registries.is_none_or(|it| it == plan.registries)
+                && asked.witnesses.is_none_or(|it| it == plan.witnesses)
                 && asked.regions.as_ref().is_none_or(|it| *it == plan.regions),
-            "the cluster in {} was made with --nodes {} --registries {} --regions {}; keep those, or choose another --dir",
+            "the cluster in {} was made with --nodes {} --registries {} --witnesses {} --regions {}; keep those, or choose another --dir",
             folder.display(),
             plan.nodes,
             plan.registries,
+            plan.witnesses,
             plan.regions.join(",")
         );
         ensure!(
@@ -97,6 +105,11 @@ impl Plan {
         NonZeroU16::new(self.ports().end - self.nodes + node).filter(|_| self.has_vault_ports)
     }
 
+    pub fn witness(&self, index: u16) -> (String, Address) {
+        let address = self.address(1 + self.registries + self.nodes + index);
+        (self.region(index), address)
+    }
+
     /// The last run's processes may take a moment to go.
     pub fn await_free_ports(&self, folder: &Path) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(5);
@@ -122,10 +135,15 @@ impl Plan {
                 .unwrap_or(["a", "b", "c"].map(Into::into).into()),
             first_port: 0,
             has_vault_ports: asked.vault_ports,
+            witnesses: asked.witnesses.unwrap_or(0),
         };
         ensure!(
             [1, 3, 5].contains(&plan.registries),
             "--registries must be 1, 3 or 5"
+        );
+        ensure!(
+            [0, 3].contains(&plan.witnesses),
+            "--witnesses must be 0 or 3"
         );
         for _ in 0..100 {
             let last_start = PORT_RANGE.end - plan.port_count() as u16;
@@ -152,7 +170,8 @@ impl Plan {
 
     fn port_count(&self) -> u64 {
         let for_vault = u64::from(self.nodes) * u64::from(self.has_vault_ports);
-        (1 + u64::from(self.registries) + u64::from(self.nodes)) * u64::from(PORTS) + for_vault
+        let servers = [1, self.registries, self.nodes, self.witnesses].map(u64::from);
+        servers.iter().sum::<u64>() * u64::from(PORTS) + for_vault
     }
 
     fn address(&self, server: u16) -> Address {
@@ -184,6 +203,7 @@ fn clusters_that_are_not_running_get_different_ports() {
         dir: "".into(),
         nodes: None,
         registries: None,
+        witnesses: None,
         regions: None,
         vault_ports: false,
     };
@@ -208,6 +228,9 @@ pub struct Dev {
     /// How many registry replicas: 1, 3 or 5 [default: 3]
     #[arg(long, value_name = "N")]
     pub(super) registries: Option<u16>,
+    /// How many witnesses: 0 or 3 [default: 0]
+    #[arg(long, value_name = "N")]
+    pub(super) witnesses: Option<u16>,
     /// The regions over which the servers are spread [default: a,b,c]
     #[arg(long, value_delimiter = ',', value_parser = machine::parse_region)]
     pub(super) regions: Option<Vec<String>>,

@@ -19,13 +19,15 @@ use crate::operator::{
     init::{self, Init, Shape},
     issue,
     machine::{self, Address, NodeOptions},
-    platform, release, restore,
+    platform, release, restore, witness,
 };
 use crate::report::Report;
 
 pub const APPS: [&str; 2] = ["demo", "other"];
 const CERTIFICATE_LIFETIME: Duration = Duration::from_hours(10 * 365 * 24);
 const CLUSTER: &str = "cluster";
+/// Apart from the cluster's folder, so that a copy of that can go back without them.
+const WITNESSES: &str = "witnesses";
 const SEEDS: usize = 8;
 
 /// Where everything is. All paths are absolute.
@@ -83,6 +85,18 @@ impl Layout {
             server.vault_port = options.vault_port;
             server.node = Some(issue_platform(&mut operator, server, options)?);
         }
+        for index in 0..plan.witnesses {
+            let name = format!("witness-{index}");
+            let server = layout.add(
+                "witness",
+                &folder.join(WITNESSES),
+                &name,
+                plan.witness(index),
+            );
+            if !server.folder.exists() {
+                witness::make_folder(&operator, &server.address, &server.folder)?;
+            }
+        }
         layout.allow_this_build(&mut operator)?;
         Ok(layout)
     }
@@ -120,7 +134,11 @@ impl Layout {
         if !file_in(&operator.releases()).exists() {
             release::allow(operator, measurement, true)?;
         }
-        for server in self.servers.iter().filter(|it| it.role != "authority") {
+        for server in self
+            .servers
+            .iter()
+            .filter(|it| ["registry", "node"].contains(&it.role))
+        {
             let releases = server.folder.join(RELEASES);
             if !file_in(&releases).exists() {
                 machine::copy_releases(&operator.releases(), &releases)?;

@@ -17,7 +17,7 @@ use kedge_core::{
     trust::Endorsed,
 };
 use kedge_server::{
-    config::{self, AuthorityConfig, ConfigFile, NodeConfig, Port, ReplicaConfig},
+    config::{self, AuthorityConfig, ConfigFile, NodeConfig, Port, ReplicaConfig, WitnessConfig},
     files::{self, AuthorityKey, OwnKey, Stored},
 };
 use serde::{Deserialize, Serialize};
@@ -118,6 +118,19 @@ pub fn write_authority(
     let config = AuthorityConfig {
         trust_root: TRUST_ROOT.into(),
         key: AUTHORITY_KEY.into(),
+        listen: address.listen(0),
+        metrics: Some(address.listen(METRICS_OFFSET)),
+    };
+    config.save(&folder.join(CONFIG))
+}
+
+pub fn write_witness(folder: &Path, operator: &Operator, address: &Address) -> Result<()> {
+    operator.trust().write(&folder.join(TRUST_ROOT))?;
+    operator.memory()?.copy_to(folder)?;
+    let config = WitnessConfig {
+        trust_root: TRUST_ROOT.into(),
+        data: DATA.into(),
+        registry: operator.settings.registry.clone(),
         listen: address.listen(0),
         metrics: Some(address.listen(METRICS_OFFSET)),
     };

@@ -39,6 +39,7 @@ mod status;
 mod time;
 mod usage;
 mod vault;
+pub mod witness;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -81,6 +82,9 @@ pub enum Command {
     /// Replace a registry machine
     #[command(subcommand)]
     Registry(replica::Command),
+    /// Set up the servers outside the cluster that notice a rollback of every disk
+    #[command(subcommand)]
+    Witness(witness::Command),
     /// Replace the registry's root, and retire the earlier ones
     #[command(subcommand)]
     Root(root::Command),
@@ -130,6 +134,7 @@ impl Command {
             Self::Format(command) => command.run(&mut operator()?),
             Self::Platform(command) => command.run(&mut operator()?),
             Self::Registry(command) => command.run(&mut operator()?),
+            Self::Witness(command) => command.run(&mut operator()?),
             Self::Root(command) => command.run(&mut operator()?),
             Self::Admin(command) => command.run(&mut operator()?),
             Self::Audit(command) => command.run(crate::exit::required(profile()?)?),

@@ -68,7 +68,7 @@ impl Status {
 }
 
 fn describe(overview: &Overview, replicas: &[String]) -> String {
-    let sections = match overview.confirmed {
+    let mut sections = match overview.confirmed {
         true => vec![
             advice(overview),
             summary(overview),
@@ -78,6 +78,7 @@ fn describe(overview: &Overview, replicas: &[String]) -> String {
         ],
         false => vec![advice(overview), replica_table(overview, replicas)],
     };
+    sections.extend((!overview.witnesses.is_empty()).then(|| witness_table(overview)));
     sections.join("\n")
 }
 
@@ -111,6 +112,7 @@ fn summary(overview: &Overview) -> String {
         "Key nodes: {serving} of {} serve; {} of {} members store data; {spare} can fail\n\
          Log:       height {}, epoch {}, sequencer {sequencer}, secret's hash {}\n\
          Clients:   {clients}\n\
+         Rollbacks: {}\n\
          Format:    {}\n",
         nodes.len(),
         margin.members_storing,
@@ -118,6 +120,7 @@ fn summary(overview: &Overview) -> String {
         overview.height,
         overview.epoch,
         secret.map_or("none".into(), |hash| format!("{hash:.16}")),
+        overview.guarantee.explain(),
         overview.format,
     )
 }
@@ -140,6 +143,14 @@ fn replica_table(overview: &Overview, addresses: &[String]) -> String {
         ["REGISTRY SLOT", "ADDRESS", "REGION", "ROLE", "APPLIED"],
         rows,
     )
+}
+
+fn witness_table(overview: &Overview) -> String {
+    let rows = overview.witnesses.iter().map(|it| {
+        let state = if it.answers { "answers" } else { "silent" };
+        [it.witness.to_string(), state.into()]
+    });
+    table(["WITNESS", "STATE"], rows)
 }
 
 fn region_table(regions: &BTreeMap<String, Region>) -> String {

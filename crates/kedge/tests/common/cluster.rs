@@ -31,6 +31,8 @@ pub struct Manifest {
     pub authority: Authority,
     pub registry: Vec<Server>,
     pub nodes: Vec<Server>,
+    #[serde(default)]
+    pub witnesses: Vec<Server>,
 }
 
 #[derive(Debug, Clone, Default, Deserialize)]
@@ -52,6 +54,9 @@ pub struct Server {
     pub id: String,
     #[serde(default)]
     pub url: String,
+    /// Only a witness has one.
+    #[serde(default)]
+    pub address: String,
     pub metrics: String,
     pub pid: u32,
     pub data: PathBuf,
@@ -155,7 +160,8 @@ impl Cluster {
             .manifest
             .nodes
             .iter_mut()
-            .chain(&mut self.manifest.registry);
+            .chain(&mut self.manifest.registry)
+            .chain(&mut self.manifest.witnesses);
         all.find(|it| it.data == server.data).unwrap().pid = running.pid();
         self.restarted.push(running);
     }

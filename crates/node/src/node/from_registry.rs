@@ -124,6 +124,7 @@ impl Node {
                     self.on_stamp(&stamp);
                 }
             }
+            ToNode::Witnessed(word) => self.witnessed.hear(word, &self.cx.view, self.cx.now),
             ToNode::Reach(reach) => self.on_reach(reach),
             ToNode::Carried(blocks) => self.on_carried(&blocks),
             ToNode::Handover(from, message) => self.on_handover(slot, from, message),

@@ -104,6 +104,8 @@ struct Client {
 struct Decided {
     term: u64,
     height: u64,
+    /// The highest in its block.
+    version: u64,
     ticket: u64,
     result: Result<Outcome, Error>,
 }
@@ -275,6 +277,7 @@ impl Forwards {
             self.decided.push_back(Decided {
                 term,
                 height,
+                version: block.header().version,
                 ticket: receipt.ticket,
                 result,
             });
@@ -282,11 +285,11 @@ impl Forwards {
     }
 
     /// † A result waits until a majority has stored its block, even if the registry carries that.
-    pub fn release(&mut self, (term, height): (u64, u64), cx: &mut Context) {
-        while let Some(decided) = self
-            .decided
-            .pop_front_if(|decided| decided.term <= term && decided.height <= height)
-        {
+    pub fn release(&mut self, (term, height): (u64, u64), witnessed: u64, cx: &mut Context) {
+        let is_stored = |decided: &Decided| decided.term <= term && decided.height <= height;
+        // † And until the witnesses would notice its loss.
+        let is_safe = |it: &mut Decided| is_stored(it) && it.version <= witnessed;
+        while let Some(decided) = self.decided.pop_front_if(is_safe) {
             self.finish(decided.ticket, decided.result, cx);
         }
     }

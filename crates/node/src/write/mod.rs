@@ -9,3 +9,4 @@ pub mod relay;
 pub mod sequencer;
 pub mod tail;
 pub mod unsaved;
+pub mod witnessed;

@@ -15,6 +15,31 @@ pub struct Loss {
     pub anchored: Option<u64>,
     /// How many versions a majority had stored above `version`, if the registry remembers.
     pub versions: Option<u64>,
+    #[serde(with = "kedge_core::format::since_7")]
+    pub missing: Option<Missing>,
+}
+
+/// From the witnesses' note, if the registry lacks it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Missing {
+    pub rank: kedge_witness::Rank,
+    /// No acknowledged write has a higher one.
+    pub version: u64,
+    /// How many entries the admin log had, if the last is lost.
+    pub actions: Option<u64>,
+}
+
+impl fmt::Display for Missing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "; by the witnesses, the last write had version {}",
+            self.version
+        )?;
+        self.actions.map_or(Ok(()), |count| {
+            write!(f, ", and orders up to number {count} of the admin log are lost too, which may be revocations")
+        })
+    }
 }
 
 impl Loss {
@@ -33,7 +58,8 @@ impl Loss {
         let more = self
             .versions
             .map(|it| format!(", at version {}", self.version.saturating_add(it)));
-        what + &reached.unwrap_or_default() + &more.unwrap_or_default()
+        let missing = self.missing.map(|it| it.to_string());
+        what + &String::from_iter([reached, more, missing].into_iter().flatten())
     }
 }
 
@@ -53,9 +79,9 @@ impl fmt::Display for Loss {
         if let Some(anchored) = self.anchored {
             write!(f, "; the log had reached block {anchored}")?;
         }
-        match self.versions {
-            Some(count) => write!(f, ", with {count} more versions"),
-            None => Ok(()),
+        if let Some(count) = self.versions {
+            write!(f, ", with {count} more versions")?;
         }
+        self.missing.map_or(Ok(()), |it| it.fmt(f))
     }
 }

@@ -75,6 +75,27 @@ pub struct Status {
     /// For the admins of its view, who keep it in case the registry forgets them.
     #[serde(with = "kedge_core::format::since_6")]
     pub receipts: super::Receipts,
+    #[serde(with = "kedge_core::format::since_7")]
+    pub witnesses: WitnessReport,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessReport {
+    /// Also the former ones, during a change.
+    pub each: Vec<WitnessStatus>,
+    /// Nothing is served until they have confirmed the registry's restart.
+    pub are_awaited: bool,
+    /// Too few confirm writes.
+    pub are_stalled: bool,
+    /// What the registry lacks, if it has gone back.
+    pub missing: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessStatus {
+    pub witness: kedge_core::witnesses::Witness,
+    /// Whether it has lately answered this replica.
+    pub answers: bool,
 }
 
 const ROLL_CALL: &str = "start the members that have not answered";

@@ -112,6 +112,7 @@ impl Action {
             | Self::SetMinNodes(_)
             | Self::DropSilentAbove(_)
             | Self::SetTime(_)
+            | Self::SetWitnesses(_)
             | Self::Prune { .. }
             | Self::Rotate
             | Self::Retire(..) => USUAL,
@@ -126,6 +127,8 @@ impl Action {
             | Self::CancelRemoval => USUAL.from(When::OnProbation),
             // A recovery may be waiting for the very nodes that one admin has revoked.
             Self::Restore(_) => USUAL.from(When::InRecovery),
+            // Neither a cold start nor a recovery ends without them.
+            Self::AbandonWitnesses => USUAL.from(When::InRecovery),
             Self::Withdraw(_) => ONE_ADMIN.from(When::InRecovery),
             Self::Revoke(Revocation::Node(_) | Revocation::Issuer(_) | Revocation::Release(_)) => {
                 ONE_ADMIN.from(When::Always)
@@ -171,6 +174,7 @@ fn of_custody(change: &CustodyChange) -> Terms {
         CustodyChange::Roots(RootChange::Retire(_)) => USUAL.cutting_clients(),
         CustodyChange::Grant(..)
         | CustodyChange::Guard(_)
+        | CustodyChange::Witnesses(_)
         | CustodyChange::Grace(..)
         | CustodyChange::MarkRenewals(..)
         | CustodyChange::Roots(

@@ -11,6 +11,7 @@ use crate::{
     lead::ended::EndedTerms,
     starvation::Starvation,
     state::{Command, State},
+    witnesses::Witnessing,
 };
 
 /// What the leader works with.
@@ -22,6 +23,7 @@ pub(crate) struct Context<'a> {
     pub fellows: &'a Fellows,
     pub me: &'a Fellow,
     pub trust: &'a TrustRoot,
+    pub witnessing: &'a mut Witnessing,
     pub genesis: Known,
     pub now: Duration,
     pub vote_ms: u64,
@@ -53,6 +55,11 @@ impl Context<'_> {
         if self.needs_branch() && !matches!(command, Command::Branch(..)) {
             return None;
         }
-        self.group.propose(wire::encode(command)).ok()
+        let id = self.group.propose(wire::encode(command)).ok()?;
+        let state = self.group.machine();
+        if !state.witnesses().is_empty() {
+            self.witnessing.forecast.note_proposal(state, command);
+        }
+        Some(id)
     }
 }

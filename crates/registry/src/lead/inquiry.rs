@@ -8,6 +8,7 @@ mod dropped;
 mod evidence;
 mod extents;
 mod histories;
+mod note;
 mod resuming;
 mod revocations;
 mod witnesses;
@@ -28,10 +29,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use witnesses::{Panel, Witness, Witnesses, is_revoked};
 
-use super::context::Context;
+use super::{claims, context::Context};
 use crate::{
     admin::{Action, GOES_ON_SOON, Loss, Recover},
-    state::{Adoption, Command, Recovery, SignedOrder, State},
+    state::{Adoption, Command, Recovery, Resumption, SignedOrder, State},
 };
 
 /// Unless every member has answered, each step waits until nothing new has come for this long.
@@ -79,7 +80,7 @@ struct Review<'a> {
 /// Why there is no next step yet.
 struct Wait {
     note: String,
-    loss: Option<Loss>,
+    loss: Option<Box<Loss>>,
 }
 
 impl From<String> for Wait {
@@ -165,7 +166,10 @@ impl Inquiry {
         };
         let step = review.next_step();
         let wait = step.as_ref().err();
-        (self.note, self.loss) = (wait.map(|it| it.note.clone()), wait.and_then(|it| it.loss));
+        (self.note, self.loss) = (
+            wait.map(|it| it.note.clone()),
+            wait.and_then(|it| it.loss.as_deref().copied()),
+        );
         // † The replica that took the order may just have restarted, and with it a node that was silent.
         let is_backed = std::mem::take(&mut self.is_repeated) || !self.may_lose;
         step.ok().filter(|_| is_backed)
@@ -193,7 +197,16 @@ impl Review<'_> {
         } else {
             // † A new leader has heard nobody, and all members can answer before a node that has no slot.
             self.require_muster()?;
-            Ok(Command::Resume(Box::new(self.resumption(&choice)?)))
+            let claim = claims::word(self.cx)?.claim;
+            if let Some(follow) = self.later_witnesses() {
+                return Ok(follow);
+            }
+            self.require_noted_admins()?;
+            let resumption = self.resumption(&choice)?;
+            Ok(Command::Resume(Box::new(Resumption {
+                claim,
+                ..resumption
+            })))
         }
     }
 
@@ -365,6 +378,9 @@ impl Review<'_> {
         // † The majority that answers may be the very nodes that lost their slots, and know nothing of it.
         let rosters = &self.recovery.order.rosters;
         let others = rosters.could_go_on_alone(source, view, |slot| !is_heard(slot));
+        // Witnesses know of any write that those have acknowledged.
+        let is_witnessed = view.policy.custody.witnesses.are_in_force();
+        let others = others.filter(|_| !is_witnessed);
         if let Some(others) = others.filter(|_| vouching >= needed) {
             let has_answered = |node| {
                 self.panel

@@ -1,6 +1,7 @@
 //! What the leader proposes, and when. It is forgotten when the leader changes.
 
 mod chains;
+mod claims;
 mod context;
 mod departures;
 mod ended;
@@ -87,6 +88,7 @@ enum Lane {
     Branch,
     Order,
     Endings,
+    Witness,
 }
 
 impl Registry {
@@ -124,6 +126,7 @@ impl Registry {
             fellows: &self.fellows,
             me: &self.me,
             trust: &self.trust,
+            witnessing: &mut self.witnessing,
             genesis: self.genesis,
             now: self.timer.now(),
             vote_ms: self.time_vote.vote_ms(),
@@ -289,12 +292,13 @@ impl Leader {
         if cx.needs_branch() {
             return self.decide(cx, Lane::Branch, |it, cx| it.branch(cx));
         }
+        self.decide(cx, Lane::Witness, |it, cx| claims::review(cx, &mut it.rng));
         self.note_parting_heads(cx);
         self.decide(cx, Lane::Audit, |it, cx| it.audit_heads(cx));
         self.decide(cx, Lane::Slots, |it, cx| it.slot_changes(cx));
         if cx.state().is_open() {
             // † A sequencer's first anchor would end the probation.
-            if cx.census.awaited(cx.state()).is_empty() {
+            if cx.census.awaited(cx.state()).is_empty() && !cx.state().awaits_witnesses() {
                 self.decide(cx, Lane::Term, |it, cx| it.terms.review(cx, it.since));
             }
             self.decide(cx, Lane::Term, |it, cx| it.judging.review(cx));

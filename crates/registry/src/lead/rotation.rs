@@ -13,6 +13,8 @@ const LINGER: Duration = Duration::from_secs(3);
 pub(super) struct Rotation {
     /// The generation that a majority has, and since when.
     ready: Option<(u32, Duration)>,
+    /// A version by which its seed was written.
+    written_by: u64,
 }
 
 impl Rotation {
@@ -33,8 +35,15 @@ impl Rotation {
             .filter(is_held)
             .find(|it| it.0 == number)?;
         self.ready.take_if(|it| it.0 != number);
+        let state = cx.state();
+        if self.ready.is_none() {
+            self.written_by = state.descent.version.least();
+        }
         let (_, since) = *self.ready.get_or_insert((number, cx.now));
-        (holders(seed) == said.len() || cx.since(since) >= LINGER)
+        // A rollback must not lose its seed unnoticed, once clients have keys from it.
+        let is_witnessed =
+            state.witnesses().is_empty() || cx.witnessing.version(state) >= self.written_by;
+        (is_witnessed && (holders(seed) == said.len() || cx.since(since) >= LINGER))
             .then_some(Command::Generation(number, seed.1))
     }
 }

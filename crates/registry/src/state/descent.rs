@@ -95,7 +95,7 @@ impl State {
 
     /// Whether the registry may have gone back, so that the members must be heard, and their stored writes kept.
     pub fn needs_roll_call(&self) -> bool {
-        self.is_on_probation()
+        self.is_on_probation() && !self.has_witnesses_word()
     }
 
     /// Whether a leader of release 0.6.0 has let reads begin without this member's word, on this probation. What it has

@@ -27,6 +27,7 @@ mod shares;
 mod silent;
 mod slots;
 mod time;
+mod witnessed;
 mod words;
 
 use std::{
@@ -39,7 +40,7 @@ pub use custody::Beginning;
 pub(crate) use descent::Leap;
 pub(crate) use hearing::served_before_a_founding;
 use history::History;
-use kedge_consensus::{BadSnapshot, Later, StateMachine};
+use kedge_consensus::{BadSnapshot, Later, Position, StateMachine};
 use kedge_core::{
     audit::AuditHead,
     branches::{Cause, Mark},
@@ -61,6 +62,7 @@ pub(crate) use orders::{SignedOrder, check_nodes};
 use records::{RecordIndex, Volumes};
 pub(crate) use recovery::{Adoption, NewBranch, NewMember, Onset, Recovery, Resumption};
 use serde::{Deserialize, Serialize};
+pub(crate) use witnessed::{Footing, WitnessStep};
 pub(crate) use words::keep_foreign_revocations;
 
 use crate::{admin::ActionRecord, candidate::Candidate};
@@ -134,6 +136,11 @@ pub(crate) struct State {
     /// By [`Command::Migrate`], which a log may still hold.
     #[serde(with = "kedge_core::format::since_7")]
     pub is_migrated: bool,
+    #[serde(with = "kedge_core::format::since_7")]
+    pub witnessed: witnessed::Witnessed,
+    /// Of the entry in hand.
+    #[serde(skip)]
+    position: Position,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -181,6 +188,7 @@ pub(crate) enum Command {
     Migrate(Leap, Cause),
     /// It also drops those that have expired.
     EndTokens(Vec<Ending>),
+    Witness(WitnessStep),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -257,6 +265,8 @@ impl State {
             trails_paused: BTreeSet::new(),
             former_minimum: None,
             is_migrated: false,
+            witnessed: witnessed::Witnessed::default(),
+            position: Position::default(),
             record_index: RecordIndex::new(),
             history: History::default(),
             expected: RefCell::default(),
@@ -321,6 +331,7 @@ impl State {
             Command::Shelved(slot, name) => self.note_shelved(slot, name),
             Command::Object(node, seen) => self.object(node, seen),
             Command::Migrate(leap, cause) => self.migrate(leap, cause),
+            Command::Witness(step) => self.take_witness_step(step),
             _ if !self.is_open() => {}
             Command::Branch(leap, cause) => self.with_new_numbers(|it| it.start_group(leap, cause)),
             Command::Term { after, sequencer } => self.grant(after, sequencer),
@@ -375,7 +386,12 @@ impl StateMachine for State {
         self.broken |= command.is_err();
         let decided = self.execute(command.ok().filter(|_| !self.broken)?);
         self.close_batch();
+        self.gather_news();
         decided
+    }
+
+    fn reach(&mut self, position: Position) {
+        self.enter(position);
     }
 
     /// These take no process's seat, except that an anchor may complete a removal.

@@ -73,6 +73,9 @@ pub(crate) struct Resumption {
     pub revocations: Vec<PolicyChange>,
     #[serde(with = "kedge_core::format::since_7")]
     pub member: Option<NewMember>,
+    /// One that most witnesses have stored, unless the log has one.
+    #[serde(with = "kedge_core::format::since_7")]
+    pub claim: Option<kedge_witness::Claim>,
 }
 
 /// The node that the admins have named to be kept, if no member is left to sequence.
@@ -245,6 +248,7 @@ impl State {
         recovery.adopted = Some(adoption.source);
         let mut view = adoption.view;
         let own_view = recovery.own_view.clone();
+        self.keep_later_witnesses(&mut view);
         let newest = self.weigh_words(&mut view, &own_view, &adoption.predecessors);
         let is_banned_leaver = |it: &(&Seat, &Arc<Slot>)| it.1.leaving && view.is_banned(it.1);
         let leavers = Vec::from_iter(view.slots.iter().filter(is_banned_leaver).map(|it| *it.0));
@@ -357,6 +361,7 @@ impl State {
         if let Some(member) = resumption.member {
             self.make_member(member);
         }
+        self.resume_witnessed(resumption.claim);
     }
 
     fn make_member(&mut self, NewMember { node, candidate }: NewMember) {

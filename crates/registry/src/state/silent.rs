@@ -24,7 +24,10 @@ pub(crate) struct Dropped {
 impl State {
     /// † A registry on probation may be on old disks, and the silent members may be the ones that would object.
     pub fn drops_silent(&self) -> bool {
-        self.view.drop_floor().is_some() && self.is_open() && !self.is_on_probation()
+        let is_cleared = self.has_witnesses_word() && !self.awaits_witnesses();
+        self.view.drop_floor().is_some()
+            && self.is_open()
+            && (is_cleared || !self.is_on_probation())
     }
 
     /// For the nodes that have missed only blocks without effects. After a cold start they still wait for the [roll call](crate::roll).

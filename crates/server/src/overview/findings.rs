@@ -29,9 +29,11 @@ pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
     let mut findings = of_registry(status);
     findings.extend(of_authorities(status));
     if status.confirmed {
-        let stop = of_lost_state(status, nodes).or_else(|| super::roll::of_awaited(status));
+        let stop = super::witnesses::of_wait(status).or_else(|| of_lost_state(status, nodes));
+        let stop = stop.or_else(|| super::roll::of_awaited(status));
         findings.extend(stop.or_else(|| of_majority(status, nodes)));
         findings.extend(super::roll::of_excuse(status));
+        findings.extend(super::witnesses::of_silent(status));
         findings.extend(status.removal.iter().map(|it| removal(it, status)));
         findings.extend(of_registry_regions(status));
         findings.extend(lost_regions(status, nodes).into_iter().map(of_lost_region));

@@ -15,6 +15,7 @@ pub(crate) mod page;
 mod raise;
 mod roll;
 mod stuck;
+mod witnesses;
 
 use std::collections::BTreeMap;
 
@@ -23,12 +24,15 @@ use kedge_core::{
     ids::{Hash, NodeId},
     policy::ReleaseState,
 };
-use kedge_registry::admin::{AuthorityStatus, Margin, Removal, ReplicaStatus, Status};
+use kedge_registry::admin::{
+    AuthorityStatus, Margin, Removal, ReplicaStatus, Status, WitnessStatus,
+};
 use serde::Serialize;
 
 use self::{clients::Clients, nodes::Node};
 
 pub use finding::{Finding, Health, count};
+pub use witnesses::Guarantee;
 
 #[derive(Serialize)]
 pub struct Overview {
@@ -53,6 +57,8 @@ pub struct Overview {
     pub awaited: Vec<NodeId>,
     /// Whether the admins have signed that it waits for none.
     pub excuses_absent: bool,
+    pub guarantee: Guarantee,
+    pub witnesses: Vec<WitnessStatus>,
     /// How many named keys are to be destroyed.
     pub doomed_keys: u64,
     /// How many apps, up to 16, have a named key whose rotation is overdue.
@@ -132,6 +138,8 @@ impl Overview {
             drop_silent_above: status.view.drop_floor(),
             awaited: status.awaited(),
             excuses_absent: status.view.policy.excuses_absent,
+            guarantee: Guarantee::of(status),
+            witnesses: status.witnesses.each.clone(),
             doomed_keys: keys::count_doomed(status),
             overdue_apps: keys::count_overdue_apps(status),
             clients,

@@ -129,6 +129,16 @@ impl Collector for Newest {
                 voters as i64,
             ),
             (
+                "cluster_witnesses",
+                "Witnesses that the admins have named",
+                overview.witnesses.len() as i64,
+            ),
+            (
+                "cluster_silent_witnesses",
+                "Those that do not answer this replica",
+                overview.witnesses.iter().filter(|it| !it.answers).count() as i64,
+            ),
+            (
                 "cluster_handshakes_shed",
                 "Connections turned away in the last few seconds",
                 overview.clients.handshakes_shed as i64,

@@ -7,7 +7,10 @@ use kedge_core::{
 };
 use kedge_registry::admin::Status;
 
-use super::finding::{Finding, Health, finding, some_of};
+use super::{
+    finding::{Finding, Health, finding, some_of},
+    witnesses::Guarantee,
+};
 
 pub(super) fn of_awaited(status: &Status) -> Option<Finding> {
     let (step, awaited) = (status.roll_call()?, status.awaited());
@@ -79,7 +82,7 @@ pub(super) fn way_past_a_removal(status: &Status) -> &'static str {
 
 /// Only a note.
 pub(super) fn of_excuse(status: &Status) -> Option<Finding> {
-    status.view.policy.excuses_absent.then(|| {
+    (Guarantee::of(status) == Guarantee::RunningNodes).then(|| {
         finding(
             Health::Safe,
             "a restart does not wait for members that are off, so old disks under the rest would go unnoticed",

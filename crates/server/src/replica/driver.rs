@@ -4,6 +4,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use kedge_core::{
+    attest::Evidence,
     crypto::SigningKey,
     format::Format,
     ids::{ClusterId, IncarnationId},
@@ -12,6 +13,7 @@ use kedge_core::{
     session::{Admission, ToNode, ToRegistry},
     status::Refusal,
     wire,
+    witnesses::Witness,
 };
 use kedge_net::Network;
 use kedge_registry::{Admit, Clock, Output, Registry, admin, held::turn_away};
@@ -35,7 +37,9 @@ use crate::{
     notary::{Errand, Workers},
     overview::page,
     process::{Sleeps, Timer},
+    retirements::Tidings,
     vetting::Vetting,
+    witness::ToWitness,
 };
 
 /// How long a plain client can take a revoked node for a good one. A node renews every hour, and at once after an outage,
@@ -60,7 +64,7 @@ pub(super) struct Driver {
     keyring: Arc<Keyring>,
     notary: Workers,
     health: Arc<Health>,
-    /// Linked nodes whose attestation the registry has accepted.
+    /// Linked nodes whose attestation the registry has accepted, and its witnesses.
     attested: HashSet<IncarnationId>,
     vote_checks: Vec<(kedge_registry::VoteCheck, oneshot::Sender<bool>)>,
     cluster: ClusterId,
@@ -102,6 +106,7 @@ impl Driver {
         mut queue: mpsc::Receiver<Input>,
         mut memory: Memory,
         vetting: Arc<Vetting>,
+        evidence: Evidence,
     ) -> anyhow::Error {
         let (mut timer, mut batch) = (Timer::new(), Vec::new());
         let (mut status_due, mut upkeep_due, mut noted) = (Duration::ZERO, Duration::ZERO, None);
@@ -143,6 +148,7 @@ impl Driver {
                 status_due = clock.since_boot + page::REFRESH;
                 self.registry.set_keeps_note(self.disks.note.is_kept());
                 self.health.status.set(self.registry.status_unless_held());
+                self.tell_witnesses_of_retirements(&evidence, &vetting);
             }
             tokio::select! {
                 biased;
@@ -176,6 +182,9 @@ impl Driver {
             Input::Admin(from, request, _charge) => self
                 .registry
                 .receive_admin_unless_held(clock, from, request),
+            Input::Witness(from, record, _charge) => {
+                self.registry.receive_witness(clock, from, *record)
+            }
             Input::ReplicaLinked(peer) => self.registry.replica_connected(peer),
             Input::Unlinked(peer) => {
                 self.registry.disconnected(peer);
@@ -253,6 +262,7 @@ impl Driver {
                 self.send(to, &reply);
             }
             Output::SlowlyToAdmin(to, reply) => self.courier.tell_admin(to, reply),
+            Output::ToWitness(to, request) => self.tell_witness(&to, &ToWitness::Request(request)),
             Output::Shelf(name, write) => self.disks.shelf.run(name, write),
             Output::Store(store) => self.disks.log.write(store),
         }
@@ -299,6 +309,24 @@ impl Driver {
             self.network.set_known(self.attested.clone());
         }
         self.courier.tell_node(to, message);
+    }
+
+    fn tell_witness(&mut self, to: &Witness, message: &ToWitness) {
+        if self.attested.insert(to.id) {
+            self.network.set_known(self.attested.clone());
+        }
+        (self.network).send_to_witness(to.id, &to.address, wire::encode(message).into());
+    }
+
+    /// So that they too refuse a replica that has lost its slot.
+    fn tell_witnesses_of_retirements(&mut self, evidence: &Evidence, vetting: &Vetting) {
+        let witnesses =
+            Vec::from_iter(self.registry.view().policy.custody.witnesses.all().cloned());
+        for witness in witnesses {
+            if let Some(tidings) = Tidings::of(evidence, vetting) {
+                self.tell_witness(&witness, &ToWitness::Tidings(Box::new(tidings)));
+            }
+        }
     }
 
     fn send(&self, to: IncarnationId, message: &impl Serialize) {

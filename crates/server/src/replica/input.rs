@@ -29,6 +29,7 @@ pub(super) enum Input {
     Unvouched(IncarnationId, Box<Registration>),
     Replica(IncarnationId, PeerMessage),
     Admin(IncarnationId, admin::Request, Charge),
+    Witness(IncarnationId, Box<kedge_witness::Record>, Charge),
     ReplicaLinked(IncarnationId),
     Unlinked(IncarnationId),
     Stored(Result<Ticket>),
@@ -71,6 +72,7 @@ impl Inbox for Inputs {
                 wire::decode(message).map(|message| Input::Replica(id, message))
             }
             Role::Admin => wire::decode(message).map(|request| Input::Admin(id, request, charge)),
+            Role::Witness => wire::decode(message).map(|record| Input::Witness(id, record, charge)),
             Role::Authority => return,
         };
         match input {

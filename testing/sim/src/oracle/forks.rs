@@ -15,6 +15,7 @@ mod recoveries;
 mod serving;
 mod tree;
 mod verdict;
+mod witnessed;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -71,6 +72,7 @@ pub(crate) struct Forks {
     banished: HashMap<u64, BTreeSet<Fact>>,
     excuses: excuses::Excuses,
     keepers: guarantee::Keepers,
+    witnessed: Option<witnessed::Witnessed>,
     look: Option<foundings::Look>,
     /// Found while a machine was stopped, and reported at the next look.
     broken: Option<crate::Violation>,

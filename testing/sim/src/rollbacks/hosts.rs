@@ -107,7 +107,7 @@ impl Stage {
     }
 
     /// Often a recent one.
-    fn any_snapshot(&mut self) -> usize {
+    pub fn any_snapshot(&mut self) -> usize {
         let (count, rng) = (self.snapshots.len(), &mut self.world.rng);
         let reach = [2, 5, count][rng.random_range(0..3)];
         count - 1 - rng.random_range(0..reach.min(count))

@@ -35,6 +35,7 @@ impl Stage {
     pub fn demand_recovery(&mut self) -> Checked {
         tracing::info!("every machine is started");
         (0..self.world.machines.len()).for_each(|machine| self.start(machine));
+        self.mend_witnesses();
         self.office.incident.advice = None;
         let began = self.world.now;
         let mut deadline = began + RECOVERS_WITHIN;
@@ -203,6 +204,9 @@ impl Stage {
             self.tend_nodes(&status)?;
             self.take_advice(&status, &text)?;
             self.give_up_the_awaited(&status, &text)?;
+            self.give_up_lost_witnesses(&status, &text)?;
+            self.calls_no_roll(&status)?;
+            self.yield_to_the_witnessed_admins(&text);
             self.settle_a_rivalry()?;
             let is_over = self.office.incident.order.is_none() && !text.contains("kedge recover");
             if is_over && overview.health > Health::Down && !self.repeat_a_succession(&status)? {

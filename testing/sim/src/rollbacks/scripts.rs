@@ -8,6 +8,7 @@ mod hearing;
 mod losses;
 mod rivals;
 mod unreadable;
+mod witnesses;
 
 use kedge_core::status::Refusal;
 use kedge_store::{Disk, Tuning};

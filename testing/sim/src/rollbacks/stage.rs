@@ -37,6 +37,7 @@ pub(super) struct Stage {
     written: Vec<usize>,
     /// Whether the hosts hold orders back, and admins let things slide. A script does without chance there.
     pub is_hostile: bool,
+    pub wants_witnesses: bool,
     /// When the last order that a host holds arrives.
     pub held_until: Duration,
     /// When machines that are off come back unbidden.
@@ -61,6 +62,7 @@ impl Stage {
             are_writing: true,
             written: Vec::new(),
             is_hostile: false,
+            wants_witnesses: false,
             held_until: Duration::ZERO,
             returns: Vec::new(),
         }

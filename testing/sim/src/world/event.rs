@@ -13,6 +13,13 @@ pub(crate) enum Event {
     Client(ClientEvent),
     AdminTick,
     ToAdmin(Vec<u8>),
+    Witness(usize, WitnessInput),
+}
+
+pub(crate) enum WitnessInput {
+    Request(Pid, Vec<u8>),
+    /// In this boot.
+    Stored(u64),
 }
 
 pub(crate) enum Input {
@@ -35,6 +42,7 @@ pub(crate) enum Input {
     Request(Box<kedge_node::Request>),
 
     FromAdmin(Vec<u8>),
+    FromWitness(IncarnationId, Vec<u8>),
     Linked(IncarnationId),
     Unlinked(Pid),
     Stored,

@@ -13,6 +13,7 @@ mod queue;
 mod replica;
 mod service;
 mod tcp;
+mod witness;
 
 use std::{
     collections::HashMap,
@@ -64,6 +65,8 @@ pub(crate) struct World {
     /// The dead too.
     pub processes: Vec<Process>,
     pub network: Network,
+    /// Also those that are destroyed, or no longer named.
+    pub witnesses: Vec<witness::WitnessHost>,
     pub clients: Clients,
     pub admin: Admin,
     pub oracle: Oracle,
@@ -118,6 +121,7 @@ impl World {
             machines: Vec::new(),
             processes: Vec::new(),
             network: Network::default(),
+            witnesses: Vec::new(),
             clients: Clients::new(&keys, layout.regions),
             admin: Admin::new(&keys),
             oracle: Oracle::default(),
@@ -193,6 +197,10 @@ impl World {
                 Event::Client(event) => self.on_client_event(event),
                 Event::AdminTick => self.admin_tick(),
                 Event::ToAdmin(bytes) => self.on_admin_reply(&bytes),
+                Event::Witness(index, input) => {
+                    self.step_witness(index, input);
+                    Ok(())
+                }
             }?;
         }
         self.now = end;

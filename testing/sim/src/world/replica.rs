@@ -134,6 +134,9 @@ impl World {
             (Input::FromAdmin(bytes), _) => {
                 registry.receive_admin(clock, self.admin.link, decode(&bytes));
             }
+            (Input::FromWitness(id, bytes), _) => {
+                registry.receive_witness(clock, id, decode(&bytes))
+            }
             (Input::Linked(peer), _) => registry.replica_connected(peer),
             (Input::Unlinked(_), Some((peer, _))) => registry.disconnected(peer),
             (Input::Stop { .. }, _) => registry.hand_over(),
@@ -160,6 +163,7 @@ impl World {
         match output {
             Output::ToNode(to, message) => self.send(pid, self.pids[&to], &message),
             Output::ToReplica(to, message) => self.send(pid, self.pids[&to], &message),
+            Output::ToWitness(to, request) => self.send_to_witness(pid, &to, &request),
             Output::Hear(_) => {}
             Output::Rehearse(order) => order.run(),
             Output::Admit(to, admit) => {

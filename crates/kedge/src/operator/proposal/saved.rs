@@ -1,15 +1,16 @@
 //! An order is "Done" only once it would outlast the loss of the registry's disks.
 
-use kedge_core::view::View;
+use kedge_registry::admin::Status;
 use serde_json::json;
 
 use crate::{operator::Registry, report::Report};
 
-/// `view` is from before the order.
-pub fn await_saved(registry: &Registry, view: &View, mut report: Report) -> Report {
+/// `status` is from before the order.
+pub fn await_saved(registry: &Registry, status: &Status, mut report: Report) -> Report {
     let epoch = report.json["epoch"].as_u64();
-    // Before the genesis there is nothing to recover from.
-    let Some(epoch) = epoch.filter(|_| view.secret.is_anchored()) else {
+    // Before the genesis there is nothing to recover from. An emptied registry only looks so.
+    let has_begun = status.view.secret.is_anchored() || status.recovery.is_some();
+    let Some(epoch) = epoch.filter(|_| has_begun) else {
         return report;
     };
     let is_saved = registry.is_saved(epoch);

@@ -42,7 +42,7 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     if receipts != admin::Receipts::default() {
         operator.note(|it| it.receipts.include(&receipts))?;
     }
-    let once_saved = |report| await_saved(&registry, &status.view, report);
+    let once_saved = |report| await_saved(&registry, &status, report);
     let was_earlier = epoch < status.view.epoch && before.changes;
     if let Action::Rotate = action {
         // † A node that has been revoked since knows that generation.
@@ -237,6 +237,12 @@ fn next_step(action: &Action) -> Option<String> {
         Action::Custody(CustodyChange::Disown(key)) => Some(format!(
             "To bring an app's clients back, run `kedge delegate add {key} --certify APP`."
         )),
+        Action::SetWitnesses(members) if !members.is_empty() => Some(
+            "They cover every copy of a disk that is made from now on. Never restore a witness's own disk, and destroy any that you have replaced.".into(),
+        ),
+        Action::AbandonWitnesses => Some(
+            "Destroy those witnesses: with them, old disks could still start unnoticed. Then name three new ones.".into(),
+        ),
         Action::SetMinNodes(_) => Some("Without --drop-silent, silent members keep their slots.".into()),
         _ => None,
     }

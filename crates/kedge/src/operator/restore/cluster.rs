@@ -92,6 +92,9 @@ pub fn restore(
     {
         text += &format!("\n{error:#}.");
     }
+    if !opened.contents.policy.custody.witnesses.is_empty() {
+        text += "\nThe old cluster's witnesses are not this one's. Once it serves, give it its own: see docs/witnesses.md.";
+    }
     if !is_exact(version) {
         text += "\nThe backup's versions are near 2^53, so the new ones are above it. Programs must read them as 64-bit integers, and not as JavaScript's numbers.";
     }

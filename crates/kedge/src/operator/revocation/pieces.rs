@@ -50,8 +50,7 @@ pub fn revoke(operator: &mut Operator, all: Revocation, status: &Status) -> Resu
     let mut report = proposal::submit::outcome(&action, changed, epoch.unwrap_or(0));
     report.text += &format!("\nThe admin log has it as {count} orders.");
     report.json["orders"] = json!(count);
-    let view = &status.view;
-    Ok(proposal::saved::await_saved(&registry, view, report))
+    Ok(proposal::saved::await_saved(&registry, status, report))
 }
 
 /// Returns whether it changed anything, and the epoch that shows it.

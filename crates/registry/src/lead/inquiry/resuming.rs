@@ -22,7 +22,7 @@ use super::{
     witnesses::{Witness, is_revoked},
 };
 use crate::{
-    admin::Loss,
+    admin::{Loss, Missing},
     lead::chains::{Chain, Chains, Member, era_of, granted_terms},
     state::{Leap, NewBranch, NewMember, Onset, Resumption, served_before_a_founding},
 };
@@ -44,7 +44,9 @@ struct Way<'a> {
 impl Review<'_> {
     pub(super) fn resumption(&self, choice: &Choice) -> Result<Resumption, Wait> {
         let (state, view) = (self.cx.state(), &self.cx.state().view);
-        let objections = Vec::from_iter(self.objections().chain(self.leavers()).map(|it| it.1));
+        let mut objections = Vec::from_iter(self.objections().chain(self.leavers()).map(|it| it.1));
+        // † Every server's disk may be from before that block.
+        objections.extend(self.note().map(|it| it.written.block));
         let evidence = Evidence::new(
             (state, self.recovery),
             &self.panel,
@@ -124,12 +126,15 @@ impl Review<'_> {
             risk_of_loss(&verdict, tip),
             doubt.or(doubt_of_copies),
             self.risk_of_the_absent(choice, tip),
+            self.risk_of_lost_orders(choice),
         ];
         for risk in risks.into_iter().flatten() {
             self.accept_loss(risk)?;
             self.require_disks()?;
         }
         self.require_no_rival((choice, &evidence), &chains, way.chain, &verdict)?;
+
+        self.require_name_to_undo_a_loss(choice)?;
 
         // † Those who are missing may have given the versions of later blocks to other writes, and other seeds.
         let is_cut = verdict.loses.is_some() || !is_vouched;
@@ -146,14 +151,17 @@ impl Review<'_> {
         let is_void = state.blank && keeps.height == 0 && view.secret.is_anchored();
         let histories = self.histories();
         let has_rival_writes = |it: &&View| histories.may_have_writes(it, choice.view);
+        let missing = self.missing(choice);
         if verdict.loses.is_some()
+            || missing.is_some_and(|it| it.actions.is_some())
             || may_cut_writes
             || is_void
             || choice.rivals.iter().any(has_rival_writes)
         {
             let shared = |it: &&View| it.branches.shared_version(&choice.view.branches);
             let shared = choice.rivals.iter().map(|it| shared(it).unwrap_or(0));
-            self.require_agreement(keeps, shared.fold(verdict.version, u64::min), verdict.loses)?;
+            let version = shared.fold(verdict.version, u64::min);
+            self.require_agreement(keeps, version, verdict.loses, missing)?;
         }
         Ok(resume(tip, Some(way.chain), onset, verdict.version))
     }
@@ -659,6 +667,7 @@ impl Review<'_> {
         keeps: Head,
         version: u64,
         anchored: Option<u64>,
+        missing: Option<Missing>,
     ) -> Result<(), Wait> {
         let state = self.cx.state();
         let stored = (state.stored_version).filter(|it| it >> ERA_SHIFT == version >> ERA_SHIFT);
@@ -668,6 +677,7 @@ impl Review<'_> {
             keeps,
             version,
             anchored,
+            missing,
             versions: stored
                 .and_then(|it| it.checked_sub(version))
                 .filter(|&it| it > 0 && keeps != state.head),
@@ -682,7 +692,7 @@ impl Review<'_> {
                 loss.explain(),
                 self.losing_command()
             ),
-            loss: Some(loss),
+            loss: Some(Box::new(loss)),
         })
     }
 
@@ -715,6 +725,7 @@ impl Review<'_> {
             corrected_ms: self.corrected_time(),
             revocations: self.last_revocations(choice),
             member: None,
+            claim: None,
             branch: group.map(|it| NewBranch {
                 leap: Leap::new(
                     it,

@@ -110,6 +110,8 @@ impl State {
                     self.edit(seat, |slot| slot.leaving = false);
                 }
             }
+            Step::SetWitnesses(members) => self.change_witnesses(members),
+            Step::AbandonWitnesses => self.abandon_witnesses(),
             Step::SetTime(time) => self.set_time(time),
             Step::Withdraw(order, admins) => self.withdraw(order, &admins),
             Step::Recover { accept_loss } => self.begin_recovery(signed.clone(), accept_loss),

@@ -53,6 +53,9 @@ impl Planner<'_> {
             CustodyChange::Grace(..) | CustodyChange::MarkRenewals(..) => {
                 return Err("only the registry sets those ends".into());
             }
+            CustodyChange::Witnesses(_) => {
+                return Err("only the registry numbers its witnesses".into());
+            }
             CustodyChange::Guard(_) => return Err("only the registry makes its guards".into()),
         }
         steps.push(Step::Set(PolicyChange::Custody(change)));

@@ -202,6 +202,8 @@ impl Planner<'_> {
             Action::Remove(nodes) => self.remove(nodes, false),
             Action::RemoveWithLoss(nodes) => self.remove(nodes, true),
             Action::ExcuseAbsent(stands) => self.excuse_absent(*stands),
+            Action::SetWitnesses(members) => self.set_witnesses(members),
+            Action::AbandonWitnesses => self.abandon_witnesses(),
             Action::CancelRemoval => self.cancel_removal(),
             Action::OpenVaultPort(terms) => self.open_vault_port(terms),
             Action::CloseVaultPort => self.close_vault_port(),

@@ -25,6 +25,7 @@ mod steps;
 #[cfg(test)]
 mod tests;
 mod vault;
+mod witnesses;
 
 pub(super) use rehearsal::Expected;
 pub use rehearsal::Rehearsal;

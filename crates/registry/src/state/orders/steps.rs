@@ -8,6 +8,7 @@ use kedge_core::{
     policy::{Policy, PolicyChange},
     seats::Seat,
     view::Change,
+    witnesses::Witness,
 };
 
 use crate::admin::{Outlook, SetTime};
@@ -50,6 +51,8 @@ pub(super) enum Step {
     Remove(Vec<NodeId>),
     AcceptLoss(Vec<NodeId>),
     CancelRemoval,
+    SetWitnesses(Vec<Witness>),
+    AbandonWitnesses,
     SetTime(SetTime),
     Withdraw(Hash, Vec<PublicKey>),
     Recover {

@@ -484,7 +484,7 @@ impl World {
         let me = self.replicas[slot].process.as_ref().unwrap().0;
         let (to, message) = match output {
             Output::ToNode(to, message) => (to, message),
-            Output::Hear(_) => return,
+            Output::Hear(_) | Output::ToWitness(..) => return,
             Output::Rehearse(order) if let Some(held) = &mut self.rehearsals => {
                 return held.push(order);
             }

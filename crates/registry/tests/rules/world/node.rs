@@ -202,7 +202,7 @@ impl Node {
             }
             ToNode::Fence { attempt, .. } => boot.fence = Some(*attempt),
             ToNode::Unfence { attempt } => drop(boot.fence.take_if(|it| it == attempt)),
-            ToNode::Pong { .. } | ToNode::Carried(_) | ToNode::Reach(_) => {}
+            ToNode::Pong { .. } | ToNode::Carried(_) | ToNode::Reach(_) | ToNode::Witnessed(_) => {}
         }
         self.boot.heard.push(message);
     }

@@ -53,6 +53,8 @@ impl Forks {
                 excuses.losses.extend(nodes.iter().map(|it| (*it, now)));
                 excuses.removals.extend(nodes);
             }
+            Action::AbandonWitnesses => self.witnessed = None,
+            Action::SetWitnesses(members) if members.is_empty() => self.witnessed = None,
             Action::Remove(nodes) => excuses.removals.extend(nodes),
             _ => {}
         }

@@ -141,6 +141,8 @@ impl World {
                 || !it.objectors.is_empty()
                 || it.view.branches.on_probation(it.stamp.stored).is_some()
         });
+        let is_blank =
+            (self.ready_leader()).is_some_and(|it| is_unsaved && !it.view().secret.is_anchored());
         let forks = self.forks();
         let heirs = forks.took_office.iter().filter(|it| it.succeeds(&by));
         let standing = Standing {
@@ -151,6 +153,10 @@ impl World {
             is_in_registry: !(is_unsaved && may_be_outranked),
             ..Standing::new(now, 0)
         };
+        // An emptied registry knows of no witnesses, and the command then says "In the registry only".
+        if !is_blank {
+            forks.acknowledge(Fact::Order(effect.clone()), now);
+        }
         forks.facts.insert(Fact::Order(effect), standing);
     }
 

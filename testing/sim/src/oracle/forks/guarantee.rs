@@ -100,6 +100,9 @@ impl World {
     ) -> Option<String> {
         let forks = self.known_forks();
         let standing = &forks.facts[fact];
+        if forks.was_witnessed(fact, began) {
+            return Some("it was acknowledged under witnesses".to_owned());
+        }
         // A request that was under way may have had its confirm before the replicas got these disks.
         if standing.is_in_registry && forks.registry.setbacks.last() < Some(&began) {
             return Some("the registry has not lost it".to_owned());

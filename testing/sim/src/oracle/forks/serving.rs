@@ -70,6 +70,7 @@ impl World {
         self.no_former_admins_order_counts(&view)?;
 
         let (now, forks) = (self.now, self.forks());
+        forks.serves_the_last_founding(&view, began, now)?;
         forks.excuses.note_view(&view);
         forks.keepers.note_view(&view, now);
         let loan = forks
@@ -143,6 +144,7 @@ impl World {
             (forks.nodes.entry(machine).or_default().answered).extend(&shown.found);
         }
         if is_write {
+            (shown.found.iter()).for_each(|it| forks.acknowledge(Fact::Write(*it), now));
             // What a founding has kept after all, it must go on keeping.
             if let Some(founding) = forks.foundings.get_mut(&view.founding()) {
                 (founding.gave_up)

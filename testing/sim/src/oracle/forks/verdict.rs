@@ -68,6 +68,9 @@ impl World {
             hearing.founding,
             view.founding()
         );
+        (fence.views.last()).map_or(Ok(()), |it| {
+            forks.undoes_a_loss_only_by_name(it, &order.terms)
+        })?;
         forks.only_admins_recover(view, order, &hearing)?;
         forks.settle_trespasses(view, order, &hearing);
         forks.note_what_must_not_return(view, order, &hearing);
@@ -301,6 +304,14 @@ impl Forks {
         let known = known.or(standing
             .is_in_registry
             .then(|| "the registry has it".to_owned()));
+        // A write that no disk has any more is covered only by a loss that was shown, and so is an order.
+        let is_shown = match fact {
+            Fact::Write(_) => terms.told.is_some_and(|it| standing.version > it.version),
+            Fact::Order(_) => Self::is_told_of_lost_orders(terms) || may_choose,
+        };
+        if known.is_none() && !is_shown && self.was_witnessed(fact, Duration::MAX) {
+            return Some("it was acknowledged under witnesses".to_owned());
+        }
         known.filter(|_| !is_agreed)
     }
 }

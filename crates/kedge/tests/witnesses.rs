@@ -1,0 +1,175 @@
+//! Witnesses on real processes.
+
+use std::fs;
+
+use kedge_core::{trust::TrustRoot, wire};
+use kedge_net::{Badge, BootKey, Connection, Endpoint};
+use kedge_server::files::Stored;
+
+use crate::common::{
+    Cluster, Load, Run, Server,
+    snapshots::{copy, put_back, while_stopped},
+    wait_for, wait_until,
+};
+
+fn start() -> Cluster {
+    Cluster::with(&["--nodes", "3", "--witnesses", "3"])
+}
+
+#[track_caller]
+fn put(cluster: &Cluster, value: &str) -> u64 {
+    wait_for("a write", || {
+        let answer = cluster.curl("demo", 0).put("name", value);
+        (answer.status == 200).then(|| answer.json()["version"].as_u64().unwrap())
+    })
+}
+
+/// The first answer, which must be right.
+#[track_caller]
+fn get(cluster: &Cluster) -> String {
+    let answer = || Some(cluster.curl("demo", 0).get("name"));
+    wait_for("an answer", || {
+        answer().filter(|it| ![0, 503].contains(&it.status))
+    })
+    .ok()
+}
+
+fn await_advice(cluster: &Cluster, advice: &str) {
+    wait_until(advice, || {
+        cluster.admin(&["status"]).text().contains(advice)
+    });
+}
+
+fn name(witness: &Server) -> String {
+    let id = fs::read_to_string(witness.data.join("id")).unwrap();
+    format!("{}@{}", id.trim(), witness.address)
+}
+
+#[test]
+fn a_rollback_of_every_disk_is_noticed_and_its_loss_is_shown() {
+    let mut cluster = start();
+    assert_eq!(cluster.status()["guarantee"], "witnesses");
+    put(&cluster, "old");
+    while_stopped(&mut cluster, copy);
+    let load = Load::start(&cluster.manifest.apps["other"].profile);
+    load.await_progress();
+    load.finish();
+    let version = put(&cluster, "new");
+    cluster.admin(&["app", "revoke", "other"]).ok();
+
+    for witness in cluster.manifest.witnesses.clone() {
+        cluster.kill(&witness);
+        cluster.restart(&witness);
+    }
+    while_stopped(&mut cluster, put_back);
+    await_advice(&cluster, "the registry has gone back");
+    for node in 0..3 {
+        assert_ne!(cluster.curl("demo", node).get("name").status, 200);
+        assert_ne!(cluster.curl("other", node).derive("db/main").status, 200);
+    }
+    let stopped = cluster.admin(&["recover", "--accept-loss"]);
+    stopped.fails(
+        1,
+        &format!("the last write had version {version}, and orders up to"),
+    );
+    let loss = stopped.stderr.split_once("--lose ").unwrap().1;
+    let loss = loss.split('`').next().unwrap();
+    cluster
+        .admin(&["recover", "--accept-loss", "--lose", loss])
+        .ok();
+    assert_eq!(get(&cluster), "old");
+    assert!(put(&cluster, "newer") > version);
+}
+
+#[test]
+fn a_power_cut_needs_no_admin_beside_a_dead_member_and_a_dead_witness() {
+    let mut cluster = start();
+    put(&cluster, "value");
+    let manifest = cluster.manifest.clone();
+    let all = [manifest.witnesses, manifest.registry, manifest.nodes].concat();
+    all.iter().for_each(|it| cluster.kill(it));
+    all[1..8].iter().for_each(|it| cluster.restart(it));
+    assert_eq!(get(&cluster), "value");
+    put(&cluster, "later");
+    await_advice(
+        &cluster,
+        "and without one more, writes and restarts would wait",
+    );
+}
+
+#[test]
+fn a_witness_that_lost_its_disk_counts_only_once_the_admins_name_it_again() {
+    let mut cluster = start();
+    put(&cluster, "value");
+    let [emptied, off, third] =
+        <[Server; 3]>::try_from(cluster.manifest.witnesses.clone()).unwrap();
+    cluster.kill(&emptied);
+    fs::remove_dir_all(&emptied.data).unwrap();
+    cluster.restart(&emptied);
+    cluster.kill(&off);
+    await_advice(&cluster, "only reads and derives go on");
+    assert_eq!(get(&cluster), "value");
+    cluster.curl("demo", 0).derive("db/main").ok();
+    assert_ne!(cluster.curl("demo", 0).put("other", "value").status, 200);
+
+    cluster.restart(&off);
+    let names = [&emptied, &off, &third].map(name);
+    cluster
+        .admin(&["witness", "set", &names[0], &names[1], &names[2]])
+        .ok();
+    cluster.kill(&third);
+    put(&cluster, "later");
+
+    cluster.kill(&cluster.manifest.witnesses[1].clone());
+    cluster.admin(&["witness", "remove", "--accept-loss"]).ok();
+    assert_eq!(cluster.status()["guarantee"], "roll_call");
+    put(&cluster, "last");
+}
+
+#[test]
+fn witnesses_outlast_new_admins_and_are_removed_in_a_running_cluster() {
+    let mut cluster = start();
+    let key = cluster.admin(&["key", "new", "heir.key"]).ok();
+    let own = cluster.admin(&["admin", "list", "--json"]).json();
+    let own = own["keys"][0].as_str().unwrap();
+    cluster
+        .admin(&["admin", "set", own, key.trim(), "--threshold", "1"])
+        .ok();
+    put(&cluster, "value");
+    while_stopped(&mut cluster, |_, _| {});
+    assert_eq!(get(&cluster), "value");
+
+    cluster.admin(&["witness", "remove"]).ok();
+    for witness in cluster.manifest.witnesses.clone() {
+        cluster.kill(&witness);
+    }
+    put(&cluster, "later");
+    cluster.await_safe();
+}
+
+#[tokio::test]
+async fn a_witness_takes_nothing_from_a_link_that_is_no_replicas() {
+    let cluster = start();
+    let witness = &cluster.manifest.witnesses[0];
+    let trust = TrustRoot::read(&witness.data.with_file_name("trust-root.pem")).unwrap();
+    let record = || fs::read(witness.data.join("record")).unwrap();
+    let claim = kedge_witness::Claim {
+        number: u64::MAX,
+        ..Default::default()
+    };
+    // A request, in the envelope of a replica's message.
+    let message = wire::encode(&(0u8, kedge_witness::Request::Claim(claim)));
+    for badge in [Badge::Admin, Badge::Witness] {
+        let endpoint = Endpoint::new(&BootKey::generate(), badge, trust.cluster(), trust.registry);
+        let mut link = Connection::open(&endpoint, &witness.address).await.unwrap();
+        link.send(message.clone().into()).await.unwrap();
+        let answer = tokio::time::timeout(std::time::Duration::from_secs(1), link.receive(1 << 16));
+        assert!(!matches!(answer.await, Ok(Ok(_))));
+    }
+    let stored = kedge_witness::file::Contents::read(&record()).unwrap();
+    assert!(stored.record.claim < claim);
+    let mut curl = std::process::Command::new("curl");
+    curl.args(["-fs", "--noproxy", "*"]);
+    curl.args(["readyz", "metrics"].map(|it| format!("{}/{it}", witness.metrics)));
+    assert!(curl.run().ok().contains("kedge_witness_replicas 3"));
+}

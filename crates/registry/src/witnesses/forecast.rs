@@ -1,0 +1,74 @@
+//! The leader's proposals that a note must know of, until they are applied.
+
+use std::collections::VecDeque;
+
+use kedge_consensus::Position;
+use kedge_core::branches::Mark;
+use kedge_witness::Written;
+
+use crate::state::{Command, State};
+
+#[derive(Default)]
+pub(crate) struct Forecast {
+    /// Those that are not in the log yet.
+    queued: Option<Batch>,
+    appended: VecDeque<(Position, Batch)>,
+}
+
+/// Proposals that are appended together.
+#[derive(Default)]
+struct Batch {
+    written: Option<Written>,
+    /// What such a command does to a note shows only when it is applied.
+    has_order: bool,
+}
+
+impl Forecast {
+    pub fn note_proposal(&mut self, state: &State, command: &Command) {
+        let (term, head, version) = match command {
+            Command::Anchor(_, it) => (it.term, Some(it.head), it.version),
+            Command::Carry(it) => (it.term, it.blocks.last().map(|it| it.head), it.version),
+            Command::Order(_)
+            | Command::Generation(..)
+            | Command::Witness(_)
+            | Command::Resume(_) => {
+                self.queued.get_or_insert_default().has_order = true;
+                return;
+            }
+            _ => return,
+        };
+        if let Some((head, version)) = head.zip(version) {
+            let block = Mark {
+                term,
+                head,
+                ..state.stamp(0).mark()
+            };
+            self.note_block(state, Written { block, version });
+        }
+    }
+
+    pub(super) fn note_block(&mut self, state: &State, written: Written) {
+        let batches = self.appended.iter().map(|it| &it.1).chain(&self.queued);
+        let last = batches.rev().find_map(|it| it.written);
+        if (last.or(state.witnessed.written)).is_some_and(|it| it.version < written.version) {
+            self.queued.get_or_insert_default().written = Some(written);
+        }
+    }
+
+    /// `end` is the log's, if that has every proposal.
+    pub fn follow(&mut self, end: Option<Position>, applied: Position) {
+        if let Some(end) = end {
+            self.appended.extend(self.queued.take().map(|it| (end, it)));
+        }
+        while self.appended.pop_front_if(|it| it.0 <= applied).is_some() {}
+    }
+
+    /// The last write up to there, with a position that covers it.
+    pub fn through(&self, limit: Position) -> Option<(Position, Written)> {
+        // † A note's rank would cover an order that the rest of it knows nothing of.
+        let batches = (self.appended.iter()).take_while(|(end, it)| *end <= limit && !it.has_order);
+        batches
+            .filter_map(|(end, it)| Some((*end, it.written?)))
+            .last()
+    }
+}

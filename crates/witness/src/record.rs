@@ -1,0 +1,88 @@
+//! What a witness stores, and what changes it. None of it is secret.
+
+use kedge_core::{
+    branches::Mark,
+    crypto::{Signed, Statement},
+    ids::{Hash, Nonce, PublicKey},
+    witnesses::Witnesses,
+};
+use serde::{Deserialize, Serialize};
+
+/// A group's right to write. Groups' own numbers come again after a rollback, so each draws a claim.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Claim {
+    pub number: u64,
+    pub lot: Nonce,
+}
+
+/// How far the registry's log has come. One with a higher rank has every write and order of a lower one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rank {
+    pub claim: Claim,
+    pub term: u64,
+    pub index: u64,
+}
+
+/// The last block with a write.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Written {
+    pub block: Mark,
+    pub version: u64,
+}
+
+/// The registry signs it, so a witness can withhold a note, and invent none. All but the rank is for a recovery.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    pub rank: Rank,
+    pub written: Written,
+    /// The era and the epoch of the last order or recovery.
+    pub ordered: (u32, u64),
+    /// How many entries the admin log has.
+    pub actions: u64,
+    pub founding: u64,
+    /// The hash of the admin set, and a key of it for people to know it by.
+    pub admins: (Hash, PublicKey),
+    pub witnesses: Witnesses,
+}
+
+impl Statement for Note {
+    const LABEL: &'static str = "kedge note for witnesses";
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The highest that it has heard of.
+    pub claim: Claim,
+    pub note: Option<Signed<Note>>,
+}
+
+/// Each is answered by the [`Record`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Request {
+    Ask,
+    Claim(Claim),
+    Note(Box<Signed<Note>>),
+}
+
+impl Record {
+    pub fn rank(&self) -> Rank {
+        (self.note.as_ref()).map_or_else(Rank::default, |it| it.unverified().rank)
+    }
+
+    /// Returns whether it has changed.
+    pub(crate) fn take(&mut self, request: Request) -> bool {
+        match request {
+            Request::Claim(claim) if claim > self.claim => self.claim = claim,
+            Request::Note(note) => {
+                let rank = note.unverified().rank;
+                // † A later group has gone on from what this record said then.
+                if rank.claim < self.claim || rank <= self.rank() {
+                    return false;
+                }
+                (self.claim, self.note) = (rank.claim, Some(*note));
+            }
+            Request::Ask | Request::Claim(_) => return false,
+        }
+        true
+    }
+}

@@ -1,0 +1,395 @@
+//! Disasters in a cluster with witnesses.
+
+use std::time::Duration;
+
+use kedge_registry::admin::{Action, Recover, Revocation};
+use kedge_witness::{Claim, Request};
+
+use super::*;
+use crate::clients::{Operation, app};
+
+fn witnessed(nodes: usize, seed: u64) -> Checked<Stage> {
+    with_witnesses(founded(nodes, seed)?)
+}
+
+fn with_witnesses(mut stage: Stage) -> Checked<Stage> {
+    stage.name_witnesses()?;
+    assert!(stage.world.forks().has_witnesses());
+    stage.pass(2 * SECOND)?;
+    Ok(stage)
+}
+
+fn laid_out(regions: usize, nodes: usize) -> Checked<Stage> {
+    let layout = Layout {
+        replicas: 3,
+        regions,
+        min_nodes: 3,
+        tuning: Tuning::tiny(),
+    };
+    let mut stage = Stage::new(World::new(layout, ChaCha8Rng::seed_from_u64(1)));
+    found(&mut stage, nodes)?;
+    Ok(stage)
+}
+
+impl Stage {
+    /// With no admin's step.
+    fn says_after(&mut self, span: Duration) -> Checked<String> {
+        self.pass(span)?;
+        let status = self
+            .status(self.office.present)?
+            .expect("a replica answers");
+        let findings = kedge_server::overview::Overview::of(&status).findings;
+        let lines = findings
+            .iter()
+            .map(|it| format!("{}: {}\n", it.problem, it.remedy));
+        Ok(lines.collect::<String>() + &status.recovery.unwrap_or_default())
+    }
+
+    fn outcome_of(&mut self, kind: Kind) -> Checked<&Operation> {
+        let number = self.world.begin(PROBE_CLIENT, kind, None);
+        self.pass(6 * SECOND)?;
+        Ok(&self.world.clients.operations[number])
+    }
+
+    fn serves_nothing(&mut self) -> Checked {
+        for kind in [Kind::List(""), Kind::Derive("path".into())] {
+            assert!(self.outcome_of(kind)?.answer.is_none());
+        }
+        Ok(())
+    }
+
+    fn order_recovery(&mut self, team: usize, terms: Recover) -> Checked {
+        let status = self.status(team)?.expect("a replica answers");
+        self.recover(team, terms, &status);
+        for _ in 0..30 {
+            self.pursue_recovery()?;
+            self.pass(SECOND / 2)?;
+        }
+        Ok(())
+    }
+
+    fn median_write(&mut self, region: usize) -> Checked<Duration> {
+        let world = &self.world;
+        let node = (world.running_nodes())
+            .find(|it| world.machines[world.processes[*it].machine].region == region);
+        let mut waits = Vec::new();
+        for _ in 0..101 {
+            let (put, began) = (self.put(), self.world.now);
+            let write = self.world.begin(PROBE_CLIENT, put, node);
+            while self.world.clients.operations[write].answer.is_none() {
+                self.world.run_for(SECOND / 20_000)?;
+            }
+            waits.push(self.world.now - began);
+            let pause = self.world.up_to(SECOND / 20);
+            self.world.run_for(pause)?;
+        }
+        waits.sort();
+        Ok(waits[waits.len() / 2])
+    }
+}
+
+fn losing() -> Recover {
+    Recover {
+        accept_loss: true,
+        ..Recover::default()
+    }
+}
+
+#[test]
+fn every_disk_goes_back_to_just_before_an_acknowledged_write() -> Checked {
+    ends_on(witnessed, SHOWN, 1, 3, |stage| {
+        stage
+            .world
+            .witnesses
+            .iter_mut()
+            .for_each(|it| it.disk_delay = SECOND / 2);
+        let before = stage.mark();
+        stage.write()?;
+        (0..3).for_each(|it| stage.world.stop_witness(it));
+        stage.strike_as(before, "bbb bbb");
+        stage.mend_witnesses();
+        stage.serves_nothing()?;
+        assert!(
+            stage
+                .says_after(SECOND)?
+                .contains("the registry has gone back")
+        );
+        let refusals = (stage.world.running_nodes()).map(|it| stage.world.processes[it].refusal());
+        assert_eq!(
+            Vec::from_iter(refusals),
+            vec![Some(Refusal::Registering); 3]
+        );
+        // A second restart must not lift its rank.
+        stage.strike_as(0, "rrr rrr");
+        stage.serves_nothing()
+    })
+}
+
+#[test]
+fn every_disk_goes_back_to_just_before_a_revocation() -> Checked {
+    ends_on(witnessed, SHOWN, 1, 3, |stage| {
+        stage.are_writing = false;
+        stage.pass(2 * SECOND)?;
+        stage
+            .world
+            .witnesses
+            .iter_mut()
+            .for_each(|it| it.disk_delay = SECOND);
+        let before = stage.mark();
+        stage.revoke_a_client()?;
+        assert_eq!(stage.office.revoked.len(), 1);
+        (0..3).for_each(|it| stage.world.stop_witness(it));
+        stage.strike_as(before, "bbb bbb");
+        stage.mend_witnesses();
+        stage.serves_nothing()
+    })
+}
+
+#[test]
+fn a_log_that_is_cut_short_still_names_its_witnesses() -> Checked {
+    let mut stage = founded(3, 0)?;
+    stage.pass(5 * SECOND)?;
+    let length =
+        |stage: &Stage, slot: usize| stage.world.machines[slot].disk.contents()["log"].len();
+    let lengths = [0, 1, 2].map(|it| length(&stage, it));
+    let mut stage = with_witnesses(stage)?;
+    for (slot, length) in lengths.into_iter().enumerate() {
+        stage.stop(slot);
+        let disk = &stage.world.machines[slot].disk;
+        disk.edit("log", |log| log.truncate(length));
+        let pid = stage.world.boot(slot);
+        let view = stage.world.processes[pid].registry().unwrap().view();
+        assert!(!view.secret.is_anchored() || !view.policy.custody.witnesses.is_empty());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_plain_recovery_needs_no_member_that_is_off() -> Checked {
+    ends_on(witnessed, PLAIN, 1, 5, |stage| {
+        let write = stage.write()?;
+        stage.pass(SECOND)?;
+        stage.strike_as(0, "bbb rrroo");
+        stage.pass(2 * SECOND)?;
+        stage.order_recovery(stage.office.present, Recover::default())?;
+        stage.reads_back(write)
+    })
+}
+
+#[test]
+fn a_power_cut_needs_no_admin_beside_dead_members_and_a_dead_witness() -> Checked {
+    ends_on(witnessed, ANY, 0, 5, |stage| {
+        // The witnesses may then be ahead of every disk but the leader's.
+        (stage.world.machines.iter_mut()).for_each(|it| it.disk_delay = SECOND / 20);
+        for _ in 0..4 {
+            let write = stage.write()?;
+            let put = stage.put();
+            stage.world.begin(PROBE_CLIENT, put, None);
+            let span = stage.world.up_to(SECOND / 20);
+            stage.world.run_for(span)?;
+            stage.world.stop_witness(0);
+            stage.strike_as(0, "rrr rrroo");
+            stage.pass(6 * SECOND)?;
+            stage.reads_back(write)?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn after_a_power_cut_silent_members_are_dropped_down_to_the_floor() -> Checked {
+    let mut stage = with_witnesses(laid_out(1, 9)?)?;
+    assert!(stage.order(0, Action::DropSilentAbove(3))?);
+    let write = stage.write()?;
+    stage.pass(SECOND)?;
+    stage.strike_as(0, "rrr rrrrooooo");
+    stage.pass(20 * SECOND)?;
+    stage.reads_back(write)?;
+    stage.write().map(drop)
+}
+
+#[test]
+fn without_two_witnesses_only_writes_and_restarts_wait() -> Checked {
+    ends_on(witnessed, ANY, 0, 3, |stage| {
+        let write = stage.write()?;
+        (0..2).for_each(|it| stage.world.stop_witness(it));
+        stage.pass(20 * SECOND)?;
+        stage.reads_back(write)?;
+        let put = stage.put();
+        assert!(stage.outcome_of(put)?.has_failed());
+
+        let revocation = Action::Revoke(Revocation::Instance(app(0), "thief".into()));
+        assert!(!stage.order(0, revocation)?);
+        let effect = crate::oracle::forks::Effect::RevokedInstance("thief".into());
+        for pid in stage.world.running_nodes() {
+            let view = stage.world.processes[pid]
+                .gate()
+                .unwrap()
+                .standing()
+                .view
+                .clone();
+            assert!(effect.is_in(&view.unwrap()));
+        }
+
+        stage.strike_as(0, "rrr rrr");
+        stage.serves_nothing()?;
+        assert!(
+            stage
+                .says_after(SECOND)?
+                .contains("waits for two of its witnesses")
+        );
+        stage.world.start_witness(0);
+        stage.pass(3 * SECOND)?;
+        stage.reads_back(write)
+    })
+}
+
+#[test]
+fn without_lost_witnesses_the_roll_is_called_again() -> Checked {
+    let mut stage = witnessed(3, 0)?;
+    (0..2).for_each(|it| stage.world.destroy_witness(it));
+    stage.strike_as(0, "rrr rro");
+    stage.pass(3 * SECOND)?;
+    assert!(stage.order(0, Action::AbandonWitnesses)?);
+    assert!(
+        stage
+            .says_after(3 * SECOND)?
+            .contains("start the members that have not answered")
+    );
+    stage.demand_recovery()
+}
+
+#[test]
+fn replicas_stop_once_their_clones_have_taken_a_write() -> Checked {
+    let mut stage = witnessed(3, 0)?;
+    stage.are_writing = false;
+    stage.pass(2 * SECOND)?;
+    let before = stage.mark();
+    let world = &mut stage.world;
+    let first = [0, 1, 2].map(|it| world.machines[it].running.remove(0));
+    for (slot, pid) in first.into_iter().enumerate() {
+        world.processes[pid].backlog = Some(Vec::new());
+        world.boot_from(slot, (*world.machines[slot].disk).clone().into());
+    }
+    stage.strike_as(0, "... rrr");
+    stage.pass(5 * SECOND)?;
+    stage.write()?;
+    (0..6).for_each(|it| stage.stop(it));
+    for (slot, pid) in first.into_iter().enumerate() {
+        stage.world.processes[pid].backlog = Some(Vec::new());
+        stage.world.machines[slot].running.push(pid);
+        stage.world.resume(pid);
+    }
+    stage.world.run_for(2 * SECOND)?;
+    stage.strike_as(before, "... bbb");
+    stage.serves_nothing()?;
+    assert!(
+        stage
+            .says_after(SECOND)?
+            .contains("the registry has gone back")
+    );
+    Ok(())
+}
+
+#[test]
+fn a_registry_that_is_outbid_claims_again() -> Checked {
+    let mut stage = witnessed(3, 0)?;
+    let leader = stage.world.leader().expect("one leads");
+    // One witness lies, and another has heard from a group that came to nothing.
+    for (index, number) in [(0, u64::MAX), (1, 9)] {
+        let claim = Request::Claim(Claim {
+            number,
+            ..Claim::default()
+        });
+        let name = stage.world.witnesses[index].name.clone();
+        stage.world.send_to_witness(leader, &name, &claim);
+    }
+    stage.pass(2 * SECOND)?;
+    let write = stage.put();
+    assert!(stage.outcome_of(write)?.answer.is_some());
+    Ok(())
+}
+
+#[test]
+fn given_up_writes_return_only_by_name() -> Checked {
+    let mut stage = witnessed(3, 0)?;
+    let early = stage.mark();
+    stage.write()?;
+    stage.pass(SECOND)?;
+    stage.are_writing = false;
+    stage.pass(SECOND)?;
+    let late = stage.mark();
+    stage.strike_as(early, "bbb bbb");
+    stage.demand_recovery()?;
+    stage.strike_as(late, "bbb bbb");
+    stage.serves_nothing()?;
+    stage.order_recovery(0, losing())?;
+    assert!(
+        stage
+            .says_after(15 * SECOND)?
+            .contains("from before an accepted loss")
+    );
+    stage.demand_recovery()?;
+    assert_eq!(
+        stage.world.forks().counts["histories named by the admins"],
+        1
+    );
+    Ok(())
+}
+
+#[test]
+fn former_admins_cannot_accept_the_loss_of_their_successors() -> Checked {
+    let mut stage = witnessed(3, 0)?;
+    let before = stage.mark();
+    stage.replace_admins()?;
+    stage.strike_as(before, "bbb bbb");
+    stage.pass(2 * SECOND)?;
+    stage.order_recovery(0, losing())?;
+    stage.pass(10 * SECOND)?;
+    stage.order_recovery(0, losing())?;
+    stage.serves_nothing()?;
+    assert!(
+        stage
+            .says_after(SECOND)?
+            .contains("the witnesses know of later admins")
+    );
+    stage.office.incident.order = None;
+    stage.demand_recovery()
+}
+
+#[test]
+fn old_disks_are_led_from_their_witnesses_to_the_present_ones() -> Checked {
+    ends_on(witnessed, SHOWN, 2, 3, |stage| {
+        let before = stage.mark();
+        let new = [0, 0, 0].map(|it| stage.world.add_witness(it));
+        assert!(stage.set_witnesses(&new)?);
+        stage.pass(2 * SECOND)?;
+        let late = stage.mark();
+        stage.strike_as(before, "bbb bbb");
+        stage.serves_nothing()?;
+        stage.demand_recovery()?;
+        let status = stage.status(0)?.expect("a replica answers");
+        assert_eq!(stage.witnesses_of(&status), new);
+        stage.strike_as(late, "bbb bbb");
+        stage.serves_nothing()
+    })
+}
+
+#[test]
+fn witnesses_hide_behind_the_round_trip_between_regions() -> Checked {
+    for regions in [3, 1] {
+        let mut stage = laid_out(regions, 6)?;
+        stage.pass(5 * SECOND)?;
+        let medians = |stage: &mut Stage| (0..regions).map(|it| stage.median_write(it)).collect();
+        let without: Checked<Vec<_>> = medians(&mut stage);
+        let with: Checked<Vec<_>> = medians(&mut with_witnesses(stage)?);
+        println!("{regions} regions: {without:?} without witnesses, and {with:?} with them");
+        for (with, without) in with?.into_iter().zip(without?).filter(|_| regions == 3) {
+            assert!(
+                with <= without.mul_f64(1.05),
+                "{with:?} against {without:?}"
+            );
+        }
+    }
+    Ok(())
+}
