@@ -9,3 +9,48 @@ The rig of [a lost region](a-region-goes.md) is a hundredth of the fleet, and it
 4. What gives way first when the load grows past the target?
 
 Only the target's own size answers them: 30 key nodes of 8 cores and one that joins, and the 90 load machines of 4 that earlier runs needed. Replicas get 4 cores, not 8, since they used 1.5.
+
+## Method
+Each row is one run of `kedge-lab play`, on the VMs of [the manual's method](../docs/evidence/scale.md#method), summed up by `testing/lab/where_time_goes.py`. Each machine reads its cores, its threads' time on a core and in the queue for one, its packets and its disk from the kernel every second.
+Three figures with strokes are where half of the machines were, 90%, and the last. Counts by machine come from an even sample of the late requests.
+
+This job has no end, so it is timed in two ways: each request against its round trips, and each fault by when each load machine had its last late request. The budget is 1,450 late requests in the 145 million of `quarter-million.toml`.
+
+## The first table
+The build was commit a0ce5748's product. The first run was `quarter-million.toml`. The second was `quarter-million-limits.toml`, without the 18 load machines that had lost most to their hosts in the first. Neither broke a promise.
+
+| | Measured | The limit, and how it is counted |
+|---|---|---|
+| **On time, first run** | 98.90% | 99.999% is the target. What no design can save is a lost region's new clients, about 0.003% |
+| **On time, second run** | 99.82%. At twice the target's requests, 99.996% | The same |
+| A derive: typical; slowest 1% | 5.7; 43 ms | 2 ms, the least round trip inside a region here |
+| A read | 95; 196 ms | 67: a quorum is 65, 65 or 80 ms away, plus the trip to the node |
+| A write | 122; 231 ms | About 68: the same, and two syncs |
+| A new client's first key | 119; 277 ms | 71: a quorum's round, and three trips at home |
+| Loading 5 million secrets, s | 156 / 172 / 173 | Not counted: the lab's closed loop sets it, as it does the next |
+| Connecting 250,000 clients, s | 58 / 65 / 72 | |
+| A region is killed for 20 s: a machine's last late request, s | 2.5 / 20 / 20, and 20,000 were late | 0 for settled clients, who have 170 ms to notice and 80 to ask abroad |
+| It returns | 0 / 16 / 20, and 88,000 | 0: its clients are served abroad |
+| A region is frozen for 20 s | 0 / 20 / 20, and 86,000 | 0 |
+| A region is cut off for 20 s, and heals | 10 / 23 / 25, and 114,000 | 0 |
+| **A key node's 8 cores:** Kedge | 1.3 / 1.6 / 2.4 | 0.5, at the study's 25 µs for each of 20,000 requests a second |
+| The machine's tunnel and kernel | About 1.6, of which the tunnel's one thread has 0.67 / 0.75 / 0.80 | |
+| Withheld by the host | 0.8 / 2.7 / 3.9 | |
+| Waiting for the disk | 0.09 / 0.11 / 0.12 | |
+| Idle, waiting for requests and for quorums | 4.0 / 4.6 / 5.7 | |
+| Its packets a second | 60,000 / 72,000 / 74,000 | 40,000: two for a request. The tunnel carries about 130,000 |
+| **A replica's 4 cores:** Kedge; tunnel and kernel; withheld; disk; idle | 0.5; 0.9; 0.2; 0.04; 2.1 | |
+| **A load machine's 4:** the load; tunnel and kernel; withheld; idle | 0.9; 0.8; 0.3 / 1.3 / 2.3; 1.9 | |
+
+The waits are those of the second run's last 20 s. The cores are those of the first run's first 130 s.
+
+### Why the last were last
+| Cause | Evidence |
+|---|---|
+| **A slower machine: the load's own** | In the first 130 s, 10 load machines lost a core or more to their hosts, and had 660,000 late requests. The 65 that lost under half a core had 1,100. In the second run one such machine had 69,000 of the 88,000 after the return, and another 74,000 of the frozen region's 86,000 |
+| **More work: one replica's logins** | At 5,000 logins a second, Europe's only replica had a third of them. Its host took 2 of its 4 cores for 12 s. Then copies of the pleas doubled its work, and it stayed behind to the end: it shed 63,798, and about 290,000 requests were late. The other four had over a core idle each |
+| **A fault: its first 2 s** | About 6,500 of settled clients' derives were late when a region was killed, and 13,000 when one froze, on all its machines alike. That is 5 to 10 times what the rig has. The rig has no jitter, and here the slowest 1% of trips at home take 45 ms |
+| **More work: refugees** | All went to the nearest region, whose nodes rose from 65,000 to 115,000 packets a second. One of those answered two thirds of the late derives of settled clients, which stayed with it |
+| **More work: going home** | When the killed region returned, its 83,000 clients dialled within 6 s, and about 8,500 requests were late on sound machines |
+
+So the servers mostly wait, and they carry twice the target. What is late is the tail: slow machines, and work that gathers at one. Needless work makes it worse: a client made 6.9 handshakes and was given 1.75 certificates, and 140 million requests came with 38 million renewals and 8 million pings.
