@@ -68,6 +68,26 @@ The first measurement found a fourth. Writes took 63 ms longer in each region: I
 
 After those changes none of 400 seeds failed. They had 1,603 disasters, 573 recoveries with a shown loss and 230 replacements of a witness.
 
+## What a review found
+A model that had not written the code read it against each promise, and followed every place that says "Done".
+
+**A keeper's `publish` said "Done" at the commit.** It can withdraw an issuer's stolen key, and its entry in the admin log was told to the witnesses, but nothing waited for them. The notary now says "taken" until the log is witnessed, and the keeper already repeats on that word.
+
+**A Vault token's end was not told at all.**
+
+| Option | Verdict |
+|---|---|
+| Each cold start ends every token | Five lines. But programs that log in only by the clock would be locked out for 15 minutes after a power cut, in the very clusters that are to restart unattended |
+| Show it in the view at once, and have the node ask until it is witnessed | It would bite without the witnesses. It needs a new ruling, and a second round for each end |
+| **Show it in the view only once it is witnessed** | Chosen. Nodes already answer by the view, so only the registry changes. It costs a second commit and the witnesses' round trip. Without two witnesses the token keeps working, and its holder is told so |
+
+Disks from between the two commits have all that the witnesses know, so they are admitted. The entry that lets them serve therefore also shows the tokens that waited. Disks from before need a plain `recover`, which ends every token.
+
+**A replica that reached no witness stopped its key nodes' writes,** since each node asks its nearest. As leader it also held up a cold start for good. One region's broken way out to the internet is enough for that.
+Handing the lead over would mend only the second. Replicas are attested, so one can vouch for what a witness said: a replica that has heard fewer than two for a second now also asks through the others. With one dead witness nothing is relayed.
+
+None of 300 fresh seeds failed before these changes, and none of 200 after them. All 34 mutations that have a test were caught.
+
 ## What a write costs
 Median milliseconds for one write at a time.
 
@@ -86,6 +106,5 @@ The registry's disks are one log there, so it has no terms, and the first two po
 ## What is left
 - 20,000 disasters, a tester, a power cut of 60 nodes, and a write's cost between real regions and under load.
 - Seeds with clones, and with witnesses that lie or go back.
-- The witnesses are not told when a Vault token ends itself.
-- Only the leader claims, so a cold start waits if it alone can't reach the witnesses.
+- The audit trail's anchors are not told. That would cost an idle cluster's witnesses a sync for each.
 - The admins' logbook does not remember the witnesses, so disks from before the first `witness set` are not noticed.

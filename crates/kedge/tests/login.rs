@@ -215,6 +215,32 @@ fn the_library_outlives_its_certificates_with_no_failed_request() {
 }
 
 #[test]
+fn a_keeper_hears_done_only_once_the_witnesses_know() {
+    let mut cluster = Cluster::with(&["--nodes", "3", "--witnesses", "3"]);
+    write_keys(&cluster, &[&new_key()]);
+    trust(&cluster, &format!("{MAP} --keeper kedge://other/keeper/*"));
+    admin(
+        &cluster,
+        "app issue other --instance keeper --out keeper.toml",
+    )
+    .ok();
+    let publish = |cluster: &Cluster| run(cluster, "keeper.toml", "publish ci keys.json");
+    write_keys(&cluster, &[&new_key()]);
+    assert!(publish(&cluster).ok().starts_with("Done"));
+
+    let off = cluster.manifest.witnesses[..2].to_vec();
+    off.iter().for_each(|it| cluster.kill(it));
+    write_keys(&cluster, &[&new_key()]);
+    assert!(
+        publish(&cluster)
+            .stderr
+            .contains("its witnesses have not confirmed")
+    );
+    cluster.restart(&off[0]);
+    publish(&cluster).ok();
+}
+
+#[test]
 fn a_keeper_rotates_an_issuers_keys_and_a_withdrawn_keys_clients_log_in_again() {
     let (cluster, old) = with_issuer(&format!("{MAP} --keeper kedge://other/keeper/*"));
     admin(

@@ -8,6 +8,7 @@ use kedge_core::{
     session::{Anchor, Fenced, Links},
     status::Report,
     trust::ReplicaPass,
+    witnesses::WitnessId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +41,9 @@ pub(crate) enum Body {
     Volume(Hash, Vec<u8>),
     /// For whichever replica leads.
     Roots(Box<kedge_core::roots::RootChange>),
+    /// From a replica that hears too few witnesses itself. Pass it on, and for a while that witness's records too.
+    ForWitness(WitnessId, kedge_witness::Request),
+    FromWitness(WitnessId, Box<kedge_witness::Record>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

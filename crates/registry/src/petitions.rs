@@ -45,6 +45,7 @@ impl Registry {
             view,
             time_ms,
             now,
+            awaits_witnesses: !self.is_witnessed(self.state().action_count()),
         };
         self.outputs.push_back(Output::Hear(Box::new(hearing)));
     }

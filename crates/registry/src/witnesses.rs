@@ -5,6 +5,7 @@
 mod cover;
 mod forecast;
 mod records;
+mod relay;
 mod report;
 #[cfg(test)]
 mod tests;
@@ -39,6 +40,7 @@ pub(crate) struct Witnessing {
     /// As leader: what it asks them to store, and since when.
     pub claim: Option<(Claim, Duration)>,
     pub forecast: Forecast,
+    relay: relay::Relay,
     told: Rank,
     edition: Edition,
     ask_at: Duration,
@@ -88,6 +90,11 @@ impl Registry {
     /// `from` must have shown that id's key on the link.
     pub fn receive_witness(&mut self, clock: Clock, from: WitnessId, record: Record) {
         self.read(clock);
+        self.relay_record(from, &record);
+        self.hear_witness(from, record);
+    }
+
+    pub(crate) fn hear_witness(&mut self, from: WitnessId, record: Record) {
         if (self.witnessing.asked(self.state())).any(|it| it.id == from) {
             self.witnessing.records.hear(from, record, self.timer.now());
         }
@@ -166,10 +173,11 @@ impl Registry {
             (None, _) => Request::Ask,
         };
         let asked = Vec::from_iter(it.asked(state).cloned());
-        let requests = asked
-            .iter()
-            .map(|it| Output::ToWitness(it.clone(), request(&it.id)));
-        self.outputs.extend(requests);
+        let requests = Vec::from_iter(asked.iter().map(|it| (it.clone(), request(&it.id))));
+        for (witness, request) in requests {
+            self.ask_through_others(witness.id, &request);
+            self.outputs.push_back(Output::ToWitness(witness, request));
+        }
         let is_stalled = self.are_witnesses_stalled();
         let it = &mut self.witnessing;
         let is_awaited = claim.is_some() || it.cover.awaited().is_some();

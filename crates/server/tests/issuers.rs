@@ -129,6 +129,7 @@ impl Scene {
             view: &self.view,
             time_ms: 1000,
             now: None,
+            awaits_witnesses: false,
         };
         let (Ruling::LoggedIn(token, _), _) = self.notary.rule(&petition, facts) else {
             panic!("no answer");

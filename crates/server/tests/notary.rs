@@ -99,6 +99,7 @@ impl Scene {
             view,
             time_ms: *time_ms,
             now: *now,
+            awaits_witnesses: false,
         };
         let (Ruling::Key(key), _) = self.notary.rule(&Petition::Key, facts) else {
             panic!("no key");

@@ -39,6 +39,7 @@ pub fn petition(input: &[u8]) {
             petition,
             Facts {
                 now: None,
+                awaits_witnesses: false,
                 view,
                 time_ms: 1 << 40,
             },

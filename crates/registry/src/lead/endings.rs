@@ -30,7 +30,16 @@ impl Endings {
     pub fn review(&mut self, cx: &Context) -> Option<Command> {
         let state = cx.state();
         let is_due = !self.waiting.is_empty() || state.view.ended_tokens.has_lapses(state.time_ms);
-        if !is_due || cx.now < self.next_at || state.view.format < Format::V7 {
+        let (at, unshown) = &state.witnessed.endings;
+        // † Their holders are answered once the view shows them, and no rollback may undo that unnoticed.
+        let are_witnessed = state.witnesses().is_empty() || cx.witnessing.cover.news(state) >= *at;
+        if state.view.format < Format::V7 || state.awaits_witnesses() {
+            return None;
+        }
+        if !unshown.is_empty() {
+            return are_witnessed.then(|| Command::EndTokens(Vec::new()));
+        }
+        if !is_due || cx.now < self.next_at {
             return None;
         }
         self.next_at = cx.now + EVERY;

@@ -9,6 +9,7 @@ mod anchors;
 mod audit;
 mod custody;
 mod descent;
+mod endings;
 mod hearing;
 mod heirs;
 mod history;
@@ -45,7 +46,7 @@ use kedge_core::{
     audit::AuditHead,
     branches::{Cause, Mark},
     carry::CarriedBlock,
-    ended::{Ending, Endings},
+    ended::Ending,
     format::{Format, since_2, since_3},
     ids::{Hash, IncarnationId, NodeId},
     log::{Head, Header},
@@ -343,11 +344,7 @@ impl State {
             Command::Genesis(hash) => self.anchor_secret(hash),
             Command::Publish(publication) => self.publish(&publication),
             Command::Time(time_ms) => self.move_time(time_ms),
-            Command::EndTokens(tokens) => self.change(Change::EndTokens(Endings {
-                series: self.view.token_series().unwrap_or_default(),
-                time_ms: self.time_ms,
-                tokens,
-            })),
+            Command::EndTokens(tokens) => self.end_tokens(tokens),
         }
         None
     }

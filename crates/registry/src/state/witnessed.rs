@@ -9,6 +9,7 @@ use kedge_consensus::Position;
 use kedge_core::{
     branches::Mark,
     custody::CustodyChange,
+    ended::Ending,
     policy::PolicyChange,
     view::View,
     witnesses::{Edition, Witness, Witnesses},
@@ -36,6 +37,8 @@ pub(crate) struct Witnessed {
     pub actions: u64,
     /// The master secret's newest.
     generation: Option<u32>,
+    /// Tokens whose end the view does not show yet, and the index of their entry.
+    pub endings: (u64, Vec<Ending>),
 }
 
 /// What a confirmation is for.
@@ -175,6 +178,10 @@ impl State {
             WitnessStep::Confirm(footing)
                 if footing == self.footing() && self.witnessed.has_claim =>
             {
+                // † The history that these disks have lost may have shown them, and answered their holders.
+                if self.awaits_witnesses() {
+                    self.end_tokens(Vec::new());
+                }
                 self.witnessed.is_confirmed = true;
                 if self.witnesses().former.is_some() {
                     self.name_witnesses(self.witnesses().members.clone(), None);

@@ -99,6 +99,11 @@ impl Cover {
         self.of(state).map_or(0, |it| it.version)
     }
 
+    /// The index of the last entry that they had to hear of, and have.
+    pub fn news(&self, state: &State) -> u64 {
+        self.of(state).map_or(0, |it| it.news)
+    }
+
     pub fn actions(&self, state: &State) -> u64 {
         self.of(state).map_or(0, |it| it.actions)
     }

@@ -1,9 +1,15 @@
 //! Opening and closing Vault's port, and the list of ended tokens.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use kedge_core::{
-    ended::Ending, format::Format, ids::AppId, mounts::Mounts, policy::VaultTerms, view::View,
+    ended::Ending,
+    format::Format,
+    ids::{AppId, IncarnationId},
+    mounts::Mounts,
+    policy::VaultTerms,
+    view::View,
+    witnesses::Witness,
 };
 use kedge_registry::admin::{Action, CHANGED_SINCE};
 
@@ -54,6 +60,67 @@ fn many_ended_tokens_make_few_epochs_and_leave_the_view_when_they_expire() {
     world.run(125_000);
     let ended = &world.view().ended_tokens;
     assert!(ended.count() == 0 && tokens.iter().all(|it| ended.has(it)));
+}
+
+/// It has witnesses, and a token that has not ended.
+fn witnessed() -> (World, Ending) {
+    let mut world = World::at_format(3, Format::NEWEST).with_members(3);
+    world.must(open(900));
+    let ids = [1, 2, 3].map(|it| IncarnationId([it; 32]));
+    let new = |id| (id, kedge_witness::Witness::new(Default::default()));
+    world.witnesses = ids.map(new).into();
+    let address = || "host:1".into();
+    let members = ids.map(|id| Witness {
+        id,
+        address: address(),
+    });
+    world.must(Action::SetWitnesses(members.into()));
+    world.run(1000);
+    let token = Ending {
+        series: world.view().token_series().unwrap(),
+        minute: world.status().stamp.time_ms / 60_000 + 15,
+        app: AppId::default(),
+        id: [7; 8],
+    };
+    (world, token)
+}
+
+#[test]
+fn the_view_shows_a_tokens_end_only_once_the_witnesses_know_of_it() {
+    let (mut world, token) = witnessed();
+    let off = std::mem::take(&mut world.witnesses);
+    world.process(0).unwrap().end_token(token);
+    world.run(3000);
+    assert!(!world.view().ended_tokens.has(&token));
+    world.witnesses = off;
+    world.until(1000, |it| it.view().ended_tokens.has(&token));
+}
+
+#[test]
+fn no_rollback_of_every_disk_brings_back_a_token_that_was_shown_to_have_ended() {
+    let mut outcomes = BTreeSet::new();
+    for moment in (0..320).step_by(40) {
+        let (mut world, token) = witnessed();
+        world.process(0).unwrap().end_token(token);
+        world.run(moment);
+        let disks = Vec::from_iter(world.replicas.iter().map(|it| it.disk.clone()));
+        world.until(1000, |it| it.view().ended_tokens.has(&token));
+        let branch = world.view().branches.since_epoch();
+        world.stop_nodes(0..3);
+        (0..3).for_each(|slot| world.kill_replica(slot));
+        for (slot, disk) in disks.into_iter().enumerate() {
+            world.replicas[slot].disk = disk;
+            world.start_replica(slot);
+        }
+        world.until(10_000, |it| it.view().branches.since_epoch() != branch);
+        for _ in 0..300 {
+            let status = world.status();
+            assert!(status.witnesses.are_awaited || status.view.ended_tokens.has(&token));
+            world.run(10);
+        }
+        outcomes.insert(world.status().witnesses.missing.is_some());
+    }
+    assert_eq!(outcomes.len(), 2, "some of those disks had its end");
 }
 
 #[test]

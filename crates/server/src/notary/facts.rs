@@ -14,6 +14,7 @@ pub struct Facts<'a> {
     pub time_ms: u64,
     /// Unless `time_ms` is current.
     pub now: Option<Span>,
+    pub awaits_witnesses: bool,
 }
 
 impl Facts<'_> {

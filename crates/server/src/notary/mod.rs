@@ -284,8 +284,9 @@ fn publish(
     name: &CaName,
     file: &str,
     as_of_ms: u64,
-    Facts { view, time_ms, .. }: Facts<'_>,
+    facts: Facts<'_>,
 ) -> Result<(Verdict, Outcome), Error> {
+    let Facts { view, time_ms, .. } = facts;
     let found =
         (view.policy.ca_named(name)).and_then(|(hash, ca)| Some((hash, ca.named.as_ref()?)));
     let (ca, named) = found.filter(|it| it.1.is_kept_by(&keeper)).ok_or_else(|| {
@@ -301,7 +302,11 @@ fn publish(
     let listed = anchors.map_err(|why| invalid(format!("cannot use this file: {why:#}")))?;
     let anchors = listed.anchors;
     if anchors == named.anchors {
-        return Ok((Verdict::Listed, Outcome::Asked));
+        // † Until they know of it, a rollback could bring back a key that it has withdrawn.
+        return Ok(match facts.awaits_witnesses {
+            true => (Verdict::Taken, Outcome::Asked),
+            false => (Verdict::Listed, Outcome::Asked),
+        });
     }
     if as_of_ms <= named.as_of_ms || as_of_ms > time_ms + MAX_LEAD_MS {
         return Err(invalid(

@@ -70,6 +70,7 @@ impl Workers {
                             view: &hearing.view,
                             time_ms: hearing.time_ms,
                             now: hearing.now,
+                            awaits_witnesses: hearing.awaits_witnesses,
                         };
                         let (ruling, outcome) = notary.rule(&hearing.petition, facts);
                         match outcome {

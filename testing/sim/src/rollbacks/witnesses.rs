@@ -90,6 +90,7 @@ impl Stage {
 
     pub fn harm_witnesses(&mut self) {
         let world = &mut self.world;
+        let cut = (world.one_in(3)).then(|| world.rng.random_range(0..world.layout.replicas));
         for index in 0..world.witnesses.len() {
             match world.rng.random_range(0..36) {
                 0 => world.destroy_witness(index),
@@ -105,6 +106,7 @@ impl Stage {
                 .map(|it| it * DISK_DELAY)
                 .choose(&mut world.rng)
                 .expect("there are some");
+            host.cut_from = cut.into_iter().collect();
             host.loss = [0, 0, 0, 20][world.rng.random_range(0..4)];
         }
     }
@@ -114,6 +116,7 @@ impl Stage {
             self.world.start_witness(index);
             let host = &mut self.world.witnesses[index];
             (host.disk_delay, host.loss) = (DISK_DELAY, 0);
+            host.cut_from.clear();
         }
     }
 

@@ -21,6 +21,8 @@ pub(crate) struct WitnessHost {
     pub disk_delay: Duration,
     /// The percentage of its messages that are lost, and of those that are late.
     pub loss: u32,
+    /// The replicas' machines that have no way to it.
+    pub cut_from: BTreeSet<usize>,
     /// Its disk is gone, and with it its id.
     pub is_destroyed: bool,
     disk: Record,
@@ -53,6 +55,7 @@ impl World {
             region: region % self.layout.regions,
             disk_delay: DISK_DELAY,
             loss: 0,
+            cut_from: BTreeSet::new(),
             is_destroyed: false,
             disk: Record::default(),
             process: None,
@@ -155,6 +158,9 @@ impl World {
             &self.witnesses[index],
             self.machines[self.processes[replica].machine].region,
         );
+        if host.cut_from.contains(&self.processes[replica].machine) {
+            return None;
+        }
         let (way, loss) = (one_way(host.region, region), host.loss);
         let [is_lost, is_late] = [(); 2].map(|()| self.rng.random_ratio(loss, 100));
         let more = self.up_to(Duration::from_secs(is_late.into()));

@@ -57,6 +57,8 @@ pub struct World {
     pub version: Option<u64>,
     /// How many versions new blocks have given out in their era.
     pub written: u64,
+    /// Those that run. Each stores and answers at once.
+    pub witnesses: BTreeMap<IncarnationId, kedge_witness::Witness>,
 }
 
 pub struct Replica {
@@ -150,6 +152,7 @@ impl World {
             genesis: Genesis::Unknown,
             version: None,
             written: 0,
+            witnesses: BTreeMap::new(),
             keys,
             rng,
         };
@@ -484,7 +487,16 @@ impl World {
         let me = self.replicas[slot].process.as_ref().unwrap().0;
         let (to, message) = match output {
             Output::ToNode(to, message) => (to, message),
-            Output::Hear(_) | Output::ToWitness(..) => return,
+            Output::Hear(_) => return,
+            Output::ToWitness(to, request) => {
+                if let Some(witness) = self.witnesses.get_mut(&to.id) {
+                    witness.receive(request);
+                    witness.next_write();
+                    let (record, clock) = (witness.stored().clone(), self.clock(slot));
+                    (self.process(slot).unwrap()).receive_witness(clock, to.id, record);
+                }
+                return;
+            }
             Output::Rehearse(order) if let Some(held) = &mut self.rehearsals => {
                 return held.push(order);
             }

@@ -245,6 +245,25 @@ fn without_two_witnesses_only_writes_and_restarts_wait() -> Checked {
 }
 
 #[test]
+fn one_replicas_way_to_the_witnesses_is_enough() -> Checked {
+    let mut stage = with_witnesses(laid_out(3, 3)?)?;
+    for linked in 0..3 {
+        for host in &mut stage.world.witnesses {
+            host.cut_from = (0..3).filter(|it| *it != linked).collect();
+        }
+        stage.strike_as(0, "rrr rrr");
+        stage.pass(8 * SECOND)?;
+        for node in Vec::from_iter(stage.world.running_nodes()) {
+            let put = stage.put();
+            let write = stage.world.begin(PROBE_CLIENT, put, Some(node));
+            stage.pass(SECOND)?;
+            assert!(stage.world.clients.operations[write].answer.is_some());
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn without_lost_witnesses_the_roll_is_called_again() -> Checked {
     let mut stage = witnessed(3, 0)?;
     (0..2).for_each(|it| stage.world.destroy_witness(it));
