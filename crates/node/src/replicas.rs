@@ -1,5 +1,6 @@
 //! Which registry replica to talk to: the nearest that works.
 
+mod dockets;
 mod lookout;
 
 use std::{collections::VecDeque, time::Duration};
@@ -7,7 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 use kedge_core::{format::Format, ids::Nonce, session::ToRegistry};
 use rand::Rng;
 
-pub(crate) use self::lookout::Lookout;
+pub(crate) use self::{dockets::Dockets, lookout::Lookout};
 use crate::context::Context;
 
 const PING_PERIOD: Duration = Duration::from_secs(2);
@@ -58,32 +59,46 @@ impl Replicas {
         }
     }
 
-    pub fn best(&self, now: Duration) -> u8 {
+    /// One that was out while others went on answers once, and then stalls on its backlog.
+    fn is_behind(&self, replica: &Replica, now: Duration) -> bool {
         let has_returned = |it: &Replica| it.returned.is_some_and(|at| now < at + PENALTY);
         let was_out = |it: &Replica| it.is_excused || has_returned(it);
         let went_on =
             |it: &Replica| !was_out(it) && it.nonce.is_some() && now < it.answered + PENALTY;
-        // One that was out while others went on answers once, and then stalls on its backlog.
-        let have_others_gone_on = self.slots.iter().any(went_on);
-        let is_behind = |it: &Replica| have_others_gone_on && was_out(it);
-        let usable = |it: &&Replica| {
-            it.ready && !is_behind(it) && it.failed.is_none_or(|at| now >= at + PENALTY)
-        };
-        let nearest = self
-            .slots
-            .iter()
-            .filter(usable)
-            .filter_map(|replica| replica.round_trip)
-            .min();
+        was_out(replica) && self.slots.iter().any(went_on)
+    }
+
+    fn is_usable(&self, it: &Replica, now: Duration) -> bool {
+        it.ready && !self.is_behind(it, now) && it.failed.is_none_or(|at| now >= at + PENALTY)
+    }
+
+    /// With the round trip to each.
+    fn usable(&self, now: Duration) -> impl Iterator<Item = (u8, Duration)> {
+        let slots = (0..).zip(&self.slots);
+        let slots = slots.filter(move |(_, it)| self.is_usable(it, now));
+        slots.filter_map(|(slot, it)| Some((slot, it.round_trip?)))
+    }
+
+    /// To the farthest of the nearest majority: about what a round takes in this region.
+    fn quorum_trip(&self) -> Duration {
+        let mut trips = Vec::from_iter(self.slots.iter().filter_map(|it| it.round_trip));
+        trips.sort();
+        let farthest = trips.get(self.slots.len() / 2).or(trips.last());
+        farthest.copied().unwrap_or_default()
+    }
+
+    pub fn best(&self, now: Duration) -> u8 {
+        let nearest = self.usable(now).map(|(_, round_trip)| round_trip).min();
         let is_near = |replica: &Replica| {
             let slack = |nearest: Duration| nearest + nearest / 4 + Duration::from_millis(5);
-            usable(&replica) && replica.round_trip <= nearest.map(slack)
+            self.is_usable(replica, now) && replica.round_trip <= nearest.map(slack)
         };
         let order = (0..self.slots.len()).map(|step| (self.offset + step) % self.slots.len());
         let best = order.min_by_key(|&slot| {
             let replica = &self.slots[slot];
             let drawbacks = (replica.failed, replica.nonce.is_none(), replica.round_trip);
-            let drawbacks = (!is_near(replica)).then_some((is_behind(replica), drawbacks));
+            let drawbacks =
+                (!is_near(replica)).then_some((self.is_behind(replica, now), drawbacks));
             (drawbacks, replica.is_starved)
         });
         best.unwrap_or(0) as u8

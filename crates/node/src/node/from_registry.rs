@@ -105,7 +105,7 @@ impl Node {
                 }
                 self.rounds.want();
             }
-            ToNode::Ruling(..) => {}
+            ToNode::Ruling(id, _) => self.dockets.close(slot, id),
             ToNode::Disputed => self.knowledge.is_disputed = true,
             ToNode::Confirmed(confirmed) => self.on_confirmed(slot, *confirmed),
             ToNode::Notice(stamp) => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kedge_core::{
     format::Format,
     ids::Nonce,
+    login::{Petition, Ruling},
     session::{ToNode, ToRegistry},
 };
 use kedge_node::{Event, Output, Request};
@@ -60,6 +61,66 @@ fn a_replica_that_only_lacked_a_quorum_is_asked_again_as_soon_as_it_has_one() {
     answer(&mut script, hedge);
     script.await_round();
     assert_eq!(last_round(&script).0, NEAR);
+}
+
+#[test]
+fn logins_that_the_nearest_replica_has_no_time_for_go_to_another() {
+    let (near, longest) = log_in_beside(Duration::from_millis(1));
+    assert_eq!(near, 1.0);
+    assert!(longest <= Duration::from_millis(90), "{longest:?}");
+
+    // It can rule on half of them, so they would soon wait for seconds.
+    let (near, longest) = log_in_beside(2 * LOGIN_GAP);
+    assert!(near > 0.3, "{near}");
+    assert!(longest < Duration::from_millis(400), "{longest:?}");
+}
+
+const LOGIN_GAP: Duration = MOMENT;
+
+/// The share of a stream of logins that went to the near replica, which takes `work` for each, and the longest wait.
+/// The others are 80 ms away, as is its quorum.
+fn log_in_beside(work: Duration) -> (f64, Duration) {
+    const TRIP: Duration = Duration::from_millis(80);
+    const LOGINS: u64 = 300;
+    let mut script = Script::serving();
+    script.await_round();
+    for _ in 0..30 {
+        let (id, nonce) = (script.now.as_micros() as u64, Nonce::default());
+        for (slot, pause) in [(NEAR, TRIP), (FAR, Duration::ZERO), (0, Duration::ZERO)] {
+            let (ready, confirm) = (true, last_round(&script));
+            let message = ToNode::Pong { id, nonce, ready };
+            script.handle(Event::Registry { slot, message });
+            answer(&mut script, confirm);
+            script.pass(pause);
+        }
+    }
+    let (mut due, mut free_at) = (Vec::<(Duration, u8, u64)>::new(), script.now);
+    let (mut near, mut longest) = (0, Duration::ZERO);
+    for id in 0..LOGINS {
+        let (confirm, now) = (last_round(&script), script.now);
+        answer(&mut script, confirm);
+        for (_, slot, id) in due.extract_if(.., |(at, ..)| *at <= now) {
+            let message = ToNode::Ruling(id, Box::new(Ruling::LoggingOut));
+            script.handle(Event::Registry { slot, message });
+        }
+        script.handle(Event::Request(Request::Petition(id, Petition::Key.into())));
+        let sent = script.outputs.iter().rev().find_map(|output| match output {
+            Output::Registry {
+                slot,
+                message: ToRegistry::Petition(..),
+            } => Some(*slot),
+            _ => None,
+        });
+        let (slot, mut ruled_at) = (sent.unwrap(), now + 2 * TRIP);
+        if slot == NEAR {
+            free_at = free_at.max(now + TRIP) + work;
+            (near, ruled_at) = (near + 1, free_at);
+        }
+        longest = longest.max(ruled_at - now);
+        due.push((ruled_at, slot, id));
+        script.pass(LOGIN_GAP);
+    }
+    (f64::from(near) / LOGINS as f64, longest)
 }
 
 fn awaiting_the_near_replica() -> Script {
