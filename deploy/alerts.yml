@@ -139,6 +139,14 @@ groups:
         annotations:
           summary: "The certificate of the agent at {{ $labels.instance }} is near its end, and nothing has renewed it. Issue a new one."
 
+      - alert: KedgeLoginsRefused
+        expr: >
+          sum(increase(kedge_petitions_refused_total[5m]))
+          > sum(increase(kedge_certificates_issued_total[5m])) + 5
+        labels: { severity: page }
+        annotations:
+          summary: "Most logins and renewals are refused, so services can't start. `kedge status` says why."
+
       - alert: KedgeNoRecentBackup
         expr: min(kedge_cluster_backup_age_seconds) > 26 * 3600
         for: 1h

@@ -158,6 +158,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Vault's mounts, KV version 1, and imports with history](vault-mounts.md)
 - [One address for Vault's clients](one-address-for-vaults-clients.md)
 - [What a platform still lacks](what-a-platform-still-lacks.md)
+- [Letting one more service in](letting-one-more-service-in.md)
 - [Kubernetes' KMS provider](kubernetes-kms.md)
 
 ## Using and running it

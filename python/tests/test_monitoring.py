@@ -10,6 +10,7 @@ import kedge
 import pytest
 import requests
 from conftest import PATIENCE, ROOT, reserved_port, running, wait_until
+from test_mappings import Issuer
 
 
 @pytest.fixture(scope="module")
@@ -79,3 +80,15 @@ def test_an_alert_fires_while_a_key_is_to_be_destroyed(query, direct, folder):
             'ALERTS{alertname="KedgeKeyDestructionAnnounced", alertstate="firing"}'
         )
     )
+
+
+def test_an_alert_fires_when_most_logins_are_refused(query, cluster, folder, tmp_path):
+    issuer = Issuer(cluster, f"ci{folder}", tmp_path)
+    assert issuer.trust("{app}/*")[0] == 0
+    issuer.rotate()
+
+    def fires():
+        assert not issuer.may("demo", "api", "get", "a")
+        return query('ALERTS{alertname="KedgeLoginsRefused", alertstate="firing"}')
+
+    wait_until(fires)

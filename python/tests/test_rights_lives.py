@@ -11,14 +11,18 @@ from testing.rights_lives.draw import draw
 from testing.rights_lives.life import live
 from testing.rights_lives.orders import (
     AddCa,
+    AddCertifier,
     App,
     Ca,
     Clients,
     PolicyFile,
+    RemoveCertifier,
     Renewals,
+    ReplaceRoot,
+    Role,
     VaultPort,
 )
-from testing.rights_lives.steps import LogOut, Propose, Publish, Renew, Sign
+from testing.rights_lives.steps import Issue, LogOut, Propose, Publish, Renew, Sign
 
 KEEPER = "kedge://demo/keeper/read"
 READERS, WRITERS = "spiffe://x/*/web,app=demo", "spiffe://x/{app}/*,write"
@@ -101,4 +105,56 @@ def test_vaults_tokens_have_their_clients_rights_until_they_end():
     ]
     counts = counts_of([steps])
     assert counts["tokens that revoked themselves"] == 1
-    assert counts["tokens for Vault's port"] == 7
+    assert counts["tokens for Vault's port"] == 10
+
+
+def test_a_uri_names_its_role_and_a_teams_file_leaves_the_other_teams_clients():
+    reads = Role("demo", "web", (("read", "a/"),))
+    steps = [
+        AddCa("root1", ("root1",), ("spiffe://x/other/job,app=other",)),
+        PolicyFile({"demo": [reads]}, {"root1": ("spiffe://x/demo/{role},app=demo",)}),
+        AddCa(
+            "root1",
+            ("root1",),
+            ("spiffe://x/other/job,app=other", "spiffe://x/{app}/{role}"),
+        ),
+        PolicyFile(
+            {"demo": [reads]}, {"root1": ("spiffe://x/demo/web,app=demo,write",)}
+        ),
+    ]
+    counts = counts_of([steps])
+    assert counts["rights gained by a plan"] and not counts["rights lost by a plan"]
+    assert not counts["orders refused"]
+
+
+def test_a_login_chooses_its_app_by_name_or_by_a_list():
+    def mapped(*mappings):
+        return AddCa(
+            "ci", ("key1", "key2"), tuple(f"oidc://ci/{it}" for it in mappings)
+        )
+
+    steps = [
+        Role("demo", "api", (("read", "a/"),)),
+        mapped("job,app=other,write,choice", "web,app=other", "*,app=demo"),
+        mapped("web,app=demo,role=api,choice", "*,app=demo,write"),
+        mapped("*,app=demo,choice", "*,app=other"),
+        Clients("revoke", "instance", ("ci-key1-web",)),
+    ]
+    counts = counts_of([steps])
+    assert counts["logins that named their app"] and counts["logins with a list"] == 2
+    assert not counts["orders refused"]
+
+
+def test_a_limited_duty_certifies_only_its_role_and_brings_no_client_back():
+    steps = [
+        ReplaceRoot(),
+        Role("demo", "api", (("read", "a/"),)),
+        AddCertifier("job1", "demo", "api"),
+        Issue("within", "demo", "front", "role=api", "job1", is_renewable=False),
+        Issue("renewable", "demo", "front", "role=api", "job1"),
+        Issue("wider", "demo", "front", "write", "job1", is_renewable=False),
+        RemoveCertifier("job1"),
+        AddCertifier("job1", "demo", "api"),
+    ]
+    counts = counts_of([steps])
+    assert counts["certificates by a limited duty"] == counts["orders refused"] == 1

@@ -20,7 +20,7 @@ from .model import (
     own_ca,
 )
 from .orders import Order
-from .rights import client_of, is_let_in
+from .rights import CHOICE, client_of, is_let_in, segments
 from .steps import (
     Issue,
     LogOut,
@@ -36,7 +36,8 @@ from .steps import (
 )
 
 STEPS = 30
-ROLES = ("api", "ops")
+# The last is also a segment of URIs.
+ROLES = ("api", "web")
 ACCESS = ("read", "write", *(f"role={it}" for it in ROLES))
 CERTIFIERS = (*DELEGATES, ADMINS[2])
 KEEPERS = {
@@ -57,6 +58,14 @@ BYSTANDERS = (
 
 T = TypeVar("T")
 Steps = Iterator[Step]
+
+
+def hides(earlier: str, later: str) -> bool:
+    (wide, *own), (narrow, *theirs) = earlier.split(","), later.split(",")
+    is_same_choice = later.endswith(CHOICE) and own[0] == theirs[0]
+    return bool(segments(wide, narrow)) and (
+        not earlier.endswith(CHOICE) or is_same_choice
+    )
 
 
 class Drawer:
@@ -90,11 +99,18 @@ class Drawer:
         made = [*now.mappings[:2]] if now and self.chance(0.6) else []
         for pattern in self.some(patterns, 2)[bool(made) :]:
             app = "" if "{app}" in pattern else f",app={self.app()}"
-            made.append(
-                f"{pattern}{app},{self.pick(ACCESS[:2] + ACCESS)}".removesuffix(",read")
-            )
+            mapping = f"{pattern}{app},{self.pick(ACCESS[:2] + ACCESS)}"
+            if pattern.endswith("*") and self.chance(0.15):
+                mapping = f"{pattern[:-1]}{{role}}{app}"
+            is_choice = name in ISSUERS and self.chance(0.3)
+            made.append(mapping.removesuffix(",read") + CHOICE * is_choice)
         self.rng.shuffle(made)
-        return tuple(dict.fromkeys(made))
+        # One that could never match would be refused.
+        return tuple(
+            it
+            for at, it in enumerate(made)
+            if not any(hides(earlier, it) for earlier in made[:at])
+        )
 
     def keys(self, name: str) -> Texts:
         return (
@@ -272,6 +288,12 @@ class Drawer:
             yield self.issue(app, key)
         elif self.chance(0.7 if (key, app) in self.model.certifiers else 0.2):
             yield orders.RemoveCertifier(key, self.chance(0.35))
+        elif self.chance(0.3):
+            yield orders.AddCertifier(key, app, role := self.pick(ROLES))
+            yield self.role(app, role)
+            within = Issue(f"c{len(self.steps)}", app, "front", f"role={role}", key)
+            yield replace(within, is_renewable=self.chance(0.2))
+            yield replace(self.issue(app, key), is_renewable=False)
         else:
             yield orders.AddCertifier(key, app := self.app())
             yield self.issue(app, key)

@@ -5,8 +5,8 @@ import time
 from collections import Counter
 from dataclasses import dataclass, replace
 
-from .model import Credential, Model, Token
-from .rights import LOG_IN, Verdict, verdicts
+from .model import APPS, Credential, Model, Token
+from .rights import LOG_IN, Verdict, chosen, verdicts
 from .trying import Trier
 
 # The manual's time for a change of rights to take effect.
@@ -48,12 +48,16 @@ class Judge:
             self.counts[
                 "tries of revoked credentials" if now.bars else "other tries"
             ] += 1
-            for plan in plans:
+            # No plan knows which elements come together in a list.
+            is_list = isinstance(who, Token) and who.others and who.root is None
+            for plan in [] if is_list else plans:
                 self.check_plan(plan, who, before or now, now)
             if isinstance(who, Token) and LOG_IN in now.rights:
-                made = replace(who, root=self.model.newest_root)
+                made = replace(chosen(self.model, who), root=self.model.newest_root)
                 if made not in self.world.files:
-                    self.model.credentials[f"{name}-{made.root}"] = made
+                    self.model.credentials[f"{name}-{made.root}-{made.sub}"] = made
+                    self.counts["logins that named their app"] += bool(who.named)
+                    self.counts["logins with a list"] += bool(who.others)
                     self.world.keep(made, self.world.copy.read_text())
                     self.seen[made] = self.settled(made)
             if isinstance(who, Token) and who.root is None:
@@ -67,23 +71,28 @@ class Judge:
         token = self.trier.vaults_token(who)
         if bool(token) != (LOG_IN in now.rights):
             raise Differs("login", f"{who} gets {token!r}, in spite of {now}")
+        who = chosen(model, who)
         logouts = sum(
             it.uri == who.uri and it.key == who.key for it in model.logged_out
         )
         ends = model.closings, logouts
         made = replace(who, root=model.newest_root, app=now.app, ends=ends)
         if token and made not in self.world.files:
-            model.credentials[f"{name}-{made.root}-{made.app}-{ends}"] = made
+            model.credentials[f"{name}-{made.root}-{made.sub}-{made.app}-{ends}"] = made
             self.world.keep(made, token)
             self.seen[made] = self.settled(made)
             self.counts["tokens for Vault's port"] += 1
 
     def settled(self, who: Credential) -> Verdict:
-        allowed = verdicts(self.model, who)
+        allowed = still_allowed = verdicts(self.model, who)
+        if isinstance(who, Token) and not who.named:
+            # An open connection keeps its app for as long as a login could name that.
+            named = (verdicts(self.model, replace(who, named=it)) for it in APPS)
+            still_allowed = allowed + [it for each in named for it in each]
         for _ in range(LEAST_TRIES + 1):
             kept, rights = self.trier.on_open_connection(who), self.trier.anew(who)
             fitting = [it for it in allowed if it.rights.keys() == rights]
-            if fitting and any(kept <= it.rights.keys() for it in allowed):
+            if fitting and any(kept <= it.rights.keys() for it in still_allowed):
                 grounds = {
                     right: [ground for it in fitting for ground in it.rights[right]]
                     for right in rights

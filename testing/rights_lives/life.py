@@ -218,7 +218,7 @@ class Life:
             "issue",
             step.app,
             f"--instance={step.instance}",
-            "--renewable",
+            *["--renewable"] * step.is_renewable,
             *access,
         ]
         if self.note(
@@ -226,7 +226,10 @@ class Life:
         ).code:
             return
         if step.certifier and (step.certifier, step.app) not in self.model.certifiers:
-            raise Differs("issued", f"{step.certifier} is no certifier of {step.app}")
+            duty = step.certifier, step.app, step.access
+            if step.is_renewable or duty not in self.model.limited:
+                raise Differs("issued", f"{step.certifier} has no duty for {step}")
+            self.outcome.counts["certificates by a limited duty"] += 1
         who = Issued(
             step.name,
             step.app,
@@ -234,6 +237,7 @@ class Life:
             step.access,
             self.model.newest_root if step.certifier else 0,
             step.certifier,
+            is_renewable=step.is_renewable,
         )
         self.model.credentials[step.name] = who
         self.world.keep(who, out.with_suffix(".pem").read_text())
@@ -249,7 +253,8 @@ class Life:
             who.certifier in (None, *model.admins)
             or (who.certifier, who.app) in model.certifiers
         )
-        if not (model.renews and has_certifier and is_let_in(model, who)):
+        may_renew = model.renews and who.is_renewable and has_certifier
+        if not (may_renew and is_let_in(model, who)):
             raise Differs("renewed", f"{who} was renewed")
         new = model.renew(step.credential, step.name)
         self.world.keep(new, self.world.copy.read_text())

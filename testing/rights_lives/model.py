@@ -41,6 +41,7 @@ class Issued:
     certifier: str | None = None
     # The newest root when it was renewed, and how often renewals had been ended.
     renewed: tuple[int, int] | None = None
+    is_renewable: bool = True
 
     @property
     def uri(self) -> str:
@@ -65,10 +66,22 @@ class Token:
     app: str | None = None
     # How often that port had been closed, and how often this client had logged out.
     ends: tuple[int, int] = (0, 0)
+    # The app that its login names.
+    named: str | None = None
+    # With these, its `sub` is a list.
+    others: Texts = ()
 
     @property
     def claims(self) -> dict[str, str]:
         return {"repo": "shop", "sub": self.sub}
+
+    def as_each(self) -> list["Token"]:
+        """With each element of its list as the one that its certificate has."""
+        subs = sorted([self.sub, *self.others])
+        return [
+            replace(self, sub=sub, others=tuple(it for it in subs if it != sub))
+            for sub in subs
+        ]
 
     @property
     def uri(self) -> str:
@@ -94,7 +107,11 @@ def first_credentials() -> dict[str, Credential]:
 
 def tokens_of(issuer: str) -> dict[str, Credential]:
     signed = [("key1", "web"), ("key1", "job"), ("key2", "web"), ("key3", "job")]
-    return {f"{issuer}-{key}-{sub}": Token(issuer, key, sub) for key, sub in signed}
+    return {
+        **{f"{issuer}-{key}-{sub}": Token(issuer, key, sub) for key, sub in signed},
+        f"{issuer}-named": Token(issuer, "key2", "job", named="other"),
+        f"{issuer}-list": Token(issuer, "key1", "job", others=("web",)),
+    }
 
 
 @dataclass
@@ -133,6 +150,8 @@ class Model:
     # Each of these two has keys with apps.
     certifiers: set[tuple[str, str]] = field(default_factory=set)
     dismissed: set[tuple[str, str]] = field(default_factory=set)
+    # The duties that have a role too.
+    limited: set[tuple[str, str, str]] = field(default_factory=set)
     renews: bool = False
     ends_of_renewals: int = 0
     newest_root: int = 0

@@ -20,7 +20,7 @@ from .model import (
     own_ca,
     tokens_of,
 )
-from .rights import client_of, serial_of
+from .rights import client_of, serial_of, with_team
 from .signers import AUDIENCE, ISSUER_URL
 from .world import World
 
@@ -193,11 +193,22 @@ class PolicyFile(Order):
             }
         return [*roles.values(), *shares.values()]
 
+    def lists(self, model: Model) -> dict[str, Texts]:
+        """Each CA's whole list afterwards."""
+        live = {app for app, state in model.apps.items() if state == "live"}
+        if not self.apps or live <= self.apps.keys():
+            return self.mappings
+        return {
+            name: with_team(model.listings[name].mappings, {*self.apps}, own)
+            for name, own in self.mappings.items()
+        }
+
     def apply(self, model: Model) -> None:
+        lists = self.lists(model)
         model.apps = dict.fromkeys(self.apps, "live") | model.apps
         for setting in self.settings(model):
             setting.apply(model)
-        for name, mappings in self.mappings.items():
+        for name, mappings in lists.items():
             model.listings[name].mappings = mappings
 
     def topics(self, model: Model) -> Topics:
@@ -206,7 +217,7 @@ class PolicyFile(Order):
             *(topic for it in self.settings(model) for topic in it.topics(model)),
             *(
                 ("mappings", name)
-                for name, it in self.mappings.items()
+                for name, it in self.lists(model).items()
                 if model.listings[name].mappings != it
             ),
         ]
@@ -216,7 +227,7 @@ class PolicyFile(Order):
             {it: [] for it in self.apps if it not in model.apps},
             {
                 name: it
-                for name, it in self.mappings.items()
+                for name, it in self.lists(model).items()
                 if model.listings[name].mappings != it
             },
             [it for it in self.settings(model) if it.topics(model)],
@@ -231,6 +242,9 @@ class PolicyChanges(PolicyFile):
 
     def settings(self, model: Model) -> list[Role | Share]:
         return self.differing
+
+    def lists(self, model: Model) -> dict[str, Texts]:
+        return self.mappings
 
 
 @dataclass
@@ -502,11 +516,16 @@ class VaultPort(Order):
 class AddCertifier(Order):
     key: str
     app: str
+    role: str | None = None
 
     def words(self, model: Model, world: World) -> Words:
-        return ["delegate", "add", f"<{self.key}>", f"--certify={self.app}"]
+        limits = [f"--role={self.role}", "--until=1h"] * bool(self.role)
+        return ["delegate", "add", f"<{self.key}>", f"--certify={self.app}", *limits]
 
     def apply(self, model: Model) -> None:
+        if self.role:
+            model.limited.add((self.key, self.app, f"role={self.role}"))
+            return
         model.certifiers.add((self.key, self.app))
         model.dismissed.discard((self.key, self.app))
 
@@ -533,6 +552,7 @@ class RemoveCertifier(Order):
     def apply(self, model: Model) -> None:
         its = {(self.key, it) for it in model.apps}
         model.certifiers -= its
+        model.limited = {it for it in model.limited if it[0] != self.key}
         if not self.keeps_clients:
             model.dismissed |= its
 
@@ -551,6 +571,7 @@ class SetAdmins(Order):
         if left := {*model.admins} - {*self.admins}:
             model.replace_root()
         model.certifiers = {it for it in model.certifiers if it[0] not in left}
+        model.limited = {it for it in model.limited if it[0] not in left}
         model.dismissed |= {(key, app) for key in left for app in model.apps}
         model.admins = self.admins
 

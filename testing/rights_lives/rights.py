@@ -12,12 +12,14 @@ from .model import (
     Foreign,
     Issued,
     Model,
+    Texts,
     Token,
     chain,
     own_ca,
 )
 
 LOG_IN = "log in"
+CHOICE = ",choice"
 ROOTS = "the registry's roots"
 REQUESTS = [
     *(("read", it) for it in SECRETS),
@@ -41,6 +43,8 @@ class Verdict:
     # The CAs whose mappings may have decided.
     listings: frozenset[str] = frozenset()
     app: str | None = None
+    # That of the deciding mapping.
+    place: int = 0
 
 
 def verdicts(model: Model, who: Credential) -> list[Verdict]:
@@ -51,9 +55,22 @@ def verdicts(model: Model, who: Credential) -> list[Verdict]:
         case Foreign():
             return [*of_foreign(model, who)]
         case Token(app=str()):
-            return [at_the_port(model, who, it) for it in of_token(model, who)]
+            named = of_token(model, replace(who, named=who.app))
+            return [at_the_port(model, who, it) for it in named]
+        case Token(root=None):
+            return [*of_token(model, chosen(model, who))]
         case Token():
             return [*of_token(model, who)]
+
+
+def chosen(model: Model, who: Token) -> Token:
+    """With the element of its list that a login gives it."""
+
+    def rank(one: Token) -> tuple[bool, bool, int]:
+        it = by_mapping(model, one.issuer, one.key, one.uri, [], named=one.named)
+        return (not it, it.app not in model.apps, it.place) if it else (True, True, 0)
+
+    return min(who.as_each(), key=rank)
 
 
 def is_let_in(model: Model, who: Credential) -> bool:
@@ -112,14 +129,12 @@ def of_foreign(model: Model, who: Foreign) -> Iterator[Verdict]:
 
 
 def of_token(model: Model, who: Token) -> Iterator[Verdict]:
-    own, bars = model.listings[who.issuer], bars_of(model, client_of(who))
+    names = who.as_each() if who.root is None else [who]
+    own, bars = model.listings[who.issuer], bars_of(model, *map(client_of, names))
     for name, claims in ISSUERS.items():
         other = model.listings.get(name)
-        if (
-            not other
-            or other is own
-            or not (shared := bars_of(model, (None, who.uri_at(name))))
-        ):
+        shared = bars_of(model, *((None, it.uri_at(name)) for it in names))
+        if not other or other is own or not shared:
             continue
         if who.root is not None and not {*claims} <= {*ISSUERS[who.issuer]}:
             continue
@@ -135,7 +150,7 @@ def of_token(model: Model, who: Token) -> Iterator[Verdict]:
     if who.root is not None and who.root < model.oldest_root:
         bars.append("its root's retirement")
     verdict = by_mapping(
-        model, who.issuer, who.key, who.uri, bars, logs_in=who.root is None
+        model, who.issuer, who.key, who.uri, bars, who.root is None, who.named
     )
     for grounds in verdict.rights.values() if verdict and who.root is not None else []:
         grounds.append(ROOTS)
@@ -157,8 +172,44 @@ def at_the_port(model: Model, who: Token, certificates: Verdict) -> Verdict:
 def segments(pattern: str, uri: str) -> dict[str, str] | None:
     """Those of the URI by those of the pattern, if it matches."""
     wanted, given = pattern.split("/"), uri.split("/")
-    fits = all(it in ("*", "{app}", part) for it, part in zip(wanted, given))
+    fits = all(it in ("*", "{app}", "{role}", part) for it, part in zip(wanted, given))
     return dict(zip(wanted, given)) if fits and len(wanted) == len(given) else None
+
+
+def with_team(old: Texts, apps: set[str], own: Texts) -> Texts:
+    """A CA's mappings after a file that has only these apps."""
+
+    def pattern(mapping: str) -> str:
+        return mapping.split(",")[0]
+
+    def app(mapping: str) -> str | None:
+        return (
+            None if "{app}" in mapping else mapping.split(",")[1].removeprefix("app=")
+        )
+
+    def overlap(one: str, other: str) -> bool:
+        pairs = zip(pattern(one).split("/"), pattern(other).split("/"))
+        return all(a == b or {a, b} & {"*", "{app}", "{role}"} for a, b in pairs)
+
+    def stays(mapping: str) -> bool:
+        return app(mapping) not in apps and (
+            bool(app(mapping)) or pattern(mapping) not in map(pattern, own)
+        )
+
+    placed, latest = list[tuple[int, str]](), len(old)
+    for new in reversed([it for it in own if app(it) in (None, *apps)]):
+        wide = [
+            it
+            for it in old
+            if not app(it)
+            and overlap(it, new)
+            and (stays(it) or pattern(it) == pattern(new))
+        ]
+        for at in [new] if new in old else wide[:1]:
+            latest = min(latest, old.index(at))
+        placed.insert(0, (latest, new))
+    placed += [it for it in enumerate(old) if stays(it[1])]
+    return tuple(it[1] for it in sorted(placed, key=lambda it: it[0]))
 
 
 def by_mapping(
@@ -168,16 +219,24 @@ def by_mapping(
     uri: str,
     bars: list[str],
     logs_in: bool = False,
+    named: str | None = None,
 ) -> Verdict | None:
-    for mapping in model.listings[listing].mappings:
-        pattern, *terms = mapping.split(",")
+    offers = []
+    for place, mapping in enumerate(model.listings[listing].mappings):
+        pattern, *terms = mapping.removesuffix(CHOICE).split(",")
         if parts := segments(pattern, uri):
             app = parts.get("{app}") or terms.pop(0).removeprefix("app=")
-            access = LOG_IN if logs_in else terms[0] if terms else "read"
-            grounds = [mapping, f"<key {key}>", f"restore client CA <{listing}>"]
-            verdict = within(model, app, access, grounds, bars)
-            return replace(verdict, listings=frozenset([listing]), app=app)
-    return None
+            terms += [f"role={it}" for it in [parts.get("{role}")] if it]
+            offers.append((app, place, mapping, terms[0] if terms else "read"))
+            if not mapping.endswith(CHOICE):
+                named = named or app
+                break
+    if not (own := [it for it in offers if it[0] == named]):
+        return None
+    app, place, _, access = own[0]
+    grounds = [*(it[2] for it in own), f"<key {key}>", f"restore client CA <{listing}>"]
+    verdict = within(model, app, LOG_IN if logs_in else access, grounds, bars)
+    return replace(verdict, listings=frozenset([listing]), app=app, place=place)
 
 
 def within(

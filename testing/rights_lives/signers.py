@@ -61,7 +61,8 @@ class Signers:
     def token(self, who: Token) -> str:
         claims = {"iss": ISSUER_URL, "aud": AUDIENCE, "exp": datetime.now(UTC) + DAY}
         key = jwt.PyJWK(ECAlgorithm.to_jwk(self.keys[who.key], as_dict=True))
-        return jwt.encode(claims | who.claims, key, "ES256", {"kid": who.key})
+        listed = {"sub": [it.sub for it in who.as_each()]} if who.others else {}
+        return jwt.encode(claims | who.claims | listed, key, "ES256", {"kid": who.key})
 
     def public(self, keys: Texts) -> str:
         """A bundle, or a JSON Web Key Set."""

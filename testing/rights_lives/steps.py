@@ -42,6 +42,7 @@ class Issue:
     instance: str
     access: str = "read"
     certifier: str | None = None
+    is_renewable: bool = True
 
 
 @dataclass

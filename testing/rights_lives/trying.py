@@ -149,7 +149,7 @@ class Trier:
     def vaults_token(self, who: Token) -> str:
         """Empty if the login is refused."""
         port = VaultPort(self.world.vault_url)
-        port.log_in(who.issuer, self.world.file(who).read_text())
+        port.log_in(who.issuer, self.world.file(who).read_text(), who.named)
         return port.token
 
     def log_out(self, who: Token) -> None:

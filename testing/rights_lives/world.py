@@ -203,7 +203,7 @@ class World:
         if isinstance(who, Token) and who.root is None:
             tail = (
                 f'[login]\nissuer = "{who.issuer}"\ntoken_file = "{self.file(who)}"\n'
-            )
+            ) + f'app = "{who.named}"\n' * bool(who.named)
         else:
             tail = (
                 f'credential = "{self.save(self.file(who).read_text(), self.copy)}"\n'

@@ -64,8 +64,9 @@ class VaultPort:
                 to.close()
         raise InDoubt(f"{method} {path} got no answer at Vault's port")
 
-    def log_in(self, issuer: str, proof: str) -> bool:
-        answer = self.ask("POST", f"/v1/auth/{issuer}/login", {"jwt": proof})
+    def log_in(self, issuer: str, proof: str, app: str | None = None) -> bool:
+        body = {"jwt": proof} | ({"role": app} if app else {})
+        answer = self.ask("POST", f"/v1/auth/{issuer}/login", body)
         assert answer.status in (200, 403), answer
         self.token = answer.json["auth"]["client_token"] if answer.json else ""
         return bool(self.token)

@@ -100,7 +100,8 @@ impl Bearer {
         });
         let ca =
             ca.ok_or_else(|| invalid_token("its issuer, or that one's key, is no longer trusted"))?;
-        let caller = (ClientUri::parse(&self.uri).ok()).and_then(|it| Caller::of(self.ca, ca, it));
+        let caller = (ClientUri::parse(&self.uri).ok())
+            .and_then(|it| Caller::naming(Some(&self.app), self.ca, ca, it));
         // † Another app has other secrets under the same names.
         let caller = caller.filter(|it| it.app == self.app);
         let mut caller =

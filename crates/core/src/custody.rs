@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
     sync::LazyLock,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use crate::{
     crypto::Statement,
     guard::Guard,
     ids::{AppName, Hash, Nonce, PublicKey},
-    policy::{ClientId, Policy, Standing},
+    policy::{ClientId, Policy, RoleName, Standing},
     roots::{RootChange, Roots},
     trust::{AdminSet, Endorsed, NotEndorsed, TrustRoot},
     witnesses::Witnesses,
@@ -92,6 +93,49 @@ pub enum Duty {
     Audit,
     /// Have the registry certify clients of this app.
     Certify(AppName),
+    /// The same within limits, and none that can renew itself.
+    CertifyWithin(AppName, Box<Limits>),
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Limits {
+    pub role: Option<RoleName>,
+    /// The Unix time by which each certificate ends.
+    pub until_s: Option<u32>,
+}
+
+impl Duty {
+    /// The app whose clients it can certify.
+    pub fn app(&self) -> Option<&AppName> {
+        match self {
+            Self::Certify(app) | Self::CertifyWithin(app, _) => Some(app),
+            Self::Backup | Self::Audit => None,
+        }
+    }
+
+    pub fn limits(&self) -> Option<&Limits> {
+        match self {
+            Self::CertifyWithin(_, limits) => Some(limits),
+            _ => None,
+        }
+    }
+
+    /// Whether it allows all that `other` does.
+    pub fn covers(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Certify(app), _) => other.app() == Some(app),
+            (Self::CertifyWithin(app, own), Self::CertifyWithin(other_app, other)) => {
+                // † A limited grant certifies no other role.
+                let is_its_role = own.role.is_none() || own.role == other.role;
+                // † No certificate outlasts its grant.
+                let is_in_time = own
+                    .until_s
+                    .is_none_or(|end| other.until_s.is_some_and(|it| it <= end));
+                app == other_app && is_its_role && is_in_time
+            }
+            _ => self == other,
+        }
+    }
 }
 
 /// A backup that is whole on its taker's disk.
@@ -128,6 +172,16 @@ pub enum CustodyChange {
 impl Custody {
     pub fn has(&self, key: &PublicKey, duty: &Duty) -> bool {
         (self.delegates.get(key)).is_some_and(|duties| duties.contains(duty))
+    }
+
+    /// Whether it has that duty, or a wider one.
+    pub fn allows(&self, key: &PublicKey, needed: &Duty) -> bool {
+        let Some((duties, app)) = self.delegates.get(key).zip(needed.app()) else {
+            return self.has(key, needed);
+        };
+        let limited = duties.range(Duty::CertifyWithin(app.clone(), Box::default())..);
+        let mut limited = limited.take_while(|it| it.app() == Some(app));
+        duties.contains(&Duty::Certify(app.clone())) || limited.any(|it| it.covers(needed))
     }
 
     /// What stands for the present [mark](Self::renewal_mark) in a renewed client's chain.
@@ -167,11 +221,8 @@ impl Custody {
         self.graces.clone_from(&old.graces);
         (self.renewal_mark, self.renewals) = (old.renewal_mark, old.renewals);
         for (key, duties) in &old.delegates {
-            self.upheld
-                .extend(duties.iter().filter_map(|duty| match duty {
-                    Duty::Certify(app) => Some((*key, app.clone())),
-                    _ => None,
-                }));
+            let apps = duties.iter().filter_map(Duty::app);
+            self.upheld.extend(apps.map(|app| (*key, app.clone())));
         }
     }
 
@@ -184,11 +235,7 @@ impl Custody {
     /// The apps that it is a certifier of, or was before a restore.
     pub fn certified_by(&self, key: &PublicKey) -> impl Iterator<Item = &AppName> {
         let duties = self.delegates.get(key).into_iter().flatten();
-        let certified = duties.filter_map(|duty| match duty {
-            Duty::Certify(app) => Some(app),
-            _ => None,
-        });
-        certified.chain(
+        duties.filter_map(Duty::app).chain(
             self.upheld
                 .iter()
                 .filter(move |it| it.0 == *key)
@@ -302,6 +349,14 @@ impl fmt::Display for Duty {
             Self::Backup => f.write_str("take backups"),
             Self::Audit => f.write_str("read the audit trail"),
             Self::Certify(app) => write!(f, "certify clients of app {app}"),
+            Self::CertifyWithin(app, limits) => {
+                write!(f, "certify unrenewable clients of app {app}")?;
+                (limits.role.iter()).try_for_each(|role| write!(f, " with role {role}"))?;
+                limits.until_s.iter().try_for_each(|&end| {
+                    let end = UNIX_EPOCH + Duration::from_secs(end.into());
+                    write!(f, " that end by {}", humantime::format_rfc3339_seconds(end))
+                })
+            }
         }
     }
 }

@@ -26,6 +26,8 @@ use crate::{
 /// On a node's client port, with no client certificate. Each message follows its length, in four bytes.
 pub const ALPN: &[u8] = b"kedge-login/1";
 pub const MAX_TOKEN_BYTES: usize = 16 << 10;
+/// How the reason begins for which every login fails once its issuer has a new key.
+pub const NO_LISTED_KEY: &str = "no listed key";
 /// A chain and a whole bundle fit.
 pub const MAX_MESSAGE_BYTES: usize = 96 << 10;
 
@@ -36,6 +38,8 @@ pub const BACKDATE: Duration = Duration::from_secs(24 * 60 * 60);
 pub const HAS_LEEWAY: &str = "with leeway";
 /// X.520's attribute for a title.
 pub const TITLE_OID: [u64; 4] = [2, 5, 4, 12];
+/// X.520's attribute for a pseudonym. It holds the app that a certificate's login has named.
+pub const NAMED_APP_OID: [u64; 4] = [2, 5, 4, 65];
 
 /// How long a renewed certificate lasts from format 6. Its client renews within the extra half, so each use leaves it a whole lifetime.
 pub fn with_leeway(lifetime: Duration) -> Duration {
@@ -132,6 +136,9 @@ pub enum Plea {
         key: Vec<u8>,
         /// The hash of the only master secret from which the client takes keys.
         secret: Option<Hash>,
+        /// The one that the client means, if it says.
+        #[serde(with = "crate::format::since_7")]
+        app: Option<AppName>,
     },
     /// From the holder of a certificate.
     Signed {

@@ -14,6 +14,7 @@ mod shared;
 mod sight;
 mod standing;
 mod tables;
+mod teams;
 mod twins;
 
 use std::{
@@ -28,7 +29,7 @@ pub use identity::{Chain, ClientUri};
 pub use mappings::{Mappings, UriMapping};
 pub use moment::Moment;
 pub use named::{Anchors, CaName, Named, Tokens, check_anchors, uri_prefix};
-pub use pattern::{bind_uri, split_uri};
+pub use pattern::{bind_uri, is_open, split_uri};
 pub use roles::{Access, Grant, Place, Right, Role, RoleName};
 use serde::{Deserialize, Serialize};
 pub use shared::{Shared, digest};
@@ -469,7 +470,7 @@ impl Policy {
 
     pub fn index(&self) {
         self.revoked_clients.index();
-        (self.client_cas.values()).for_each(|it| it.uris.mappings().index());
+        (self.client_cas.values()).for_each(|it| _ = it.uris.mappings().index());
     }
 
     /// Without the revoked clients' ids, which may be millions. It is fit only to be shown.

@@ -245,6 +245,28 @@ pub struct Served {
     /// The share of its sessions whose requests it ignores, and so counts nowhere else.
     #[serde(with = "crate::format::since_4")]
     pub ignored_percent: u8,
+    #[serde(with = "crate::format::since_7")]
+    pub logins: RefusedLogins,
+}
+
+/// The logins and renewals that a node has relayed in the last minute, and the registry has refused.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RefusedLogins {
+    pub count: u64,
+    /// Those with a token that [no listed key](crate::login::NO_LISTED_KEY) has signed.
+    pub unsigned: u64,
+    /// The latest reason of those, or else of any.
+    pub why: String,
+}
+
+impl RefusedLogins {
+    pub fn add(&mut self, later: &Self) {
+        if later.unsigned > 0 || (later.count > 0 && self.unsigned == 0) {
+            self.why.clone_from(&later.why);
+        }
+        self.count = self.count.saturating_add(later.count);
+        self.unsigned = self.unsigned.saturating_add(later.unsigned);
+    }
 }
 
 /// What the parts of a request usually take at a node, in milliseconds.

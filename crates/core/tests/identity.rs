@@ -13,6 +13,7 @@ use kedge_core::{
 
 fn mapping(pattern: &str, app: Option<&str>, may_write: bool) -> UriMapping {
     UriMapping {
+        is_choice: false,
         pattern: pattern.into(),
         app: app.map(|app| app.parse().unwrap()),
         may_write,

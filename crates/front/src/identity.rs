@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
-    ids::{Hash, PublicKey},
-    login::RENEWABLE,
+    ids::{AppName, Hash, PublicKey},
+    login::{NAMED_APP_OID, RENEWABLE},
     policy::{Caller, ClientCa, ClientId, ClientUri, Policy},
 };
 use rustls::{
@@ -13,7 +13,7 @@ use rustls::{
     pki_types::{CertificateDer, SignatureVerificationAlgorithm, UnixTime},
 };
 use webpki::{EndEntityCert, KeyUsage, anchor_from_trusted_cert};
-use x509_parser::{parse_x509_certificate, time::ASN1Time, x509::X509Name};
+use x509_parser::{oid_registry::Oid, parse_x509_certificate, time::ASN1Time, x509::X509Name};
 
 use crate::checked::Remembering;
 
@@ -102,6 +102,12 @@ impl Grounds {
 /// The key that had the registry issue a certificate is its subject's locality.
 pub fn certifier_in(subject: &X509Name<'_>) -> Option<PublicKey> {
     (subject.iter_locality()).find_map(|it| it.as_str().ok()?.parse().ok())
+}
+
+fn named_app_in(subject: &X509Name<'_>) -> Option<AppName> {
+    let is_it = |oid: &Oid<'_>| oid.iter().is_some_and(|it| it.eq(NAMED_APP_OID));
+    let attribute = subject.iter_attributes().find(|it| is_it(it.attr_type()))?;
+    attribute.as_str().ok()?.parse().ok()
 }
 
 /// A listed CA with its hash, and one certificate from which its chains start, with that anchor's id.
@@ -197,7 +203,10 @@ pub fn identify(
             failure = CertificateError::InvalidPurpose;
             continue;
         }
-        let Some(mut caller) = uri.and_then(|uri| Caller::of(hash, ca, uri)) else {
+        let named = terms.named_app.as_ref().filter(|_| ca.tokens().is_some());
+        let caller = uri.and_then(|uri| Caller::naming(named, hash, ca, uri));
+        // † Once its choice is gone, a later mapping must not give it another app's secrets under the same names.
+        let Some(mut caller) = caller.filter(|it| named.is_none_or(|app| *app == it.app)) else {
             failure = CertificateError::ApplicationVerificationFailure;
             continue;
         };
@@ -263,6 +272,7 @@ struct Terms {
     may_certify: bool,
     max_intermediates: usize,
     grounds: Option<Grounds>,
+    named_app: Option<AppName>,
     certifier: Option<PublicKey>,
 }
 
@@ -279,6 +289,7 @@ impl Terms {
             issuer: certificate.issuer().as_raw().into(),
             grounds: Grounds::of_subject(certificate.subject()),
             certifier: certifier_in(certificate.subject()),
+            named_app: named_app_in(certificate.subject()),
             starts_ms: ms(certificate.validity().not_before),
             ends_ms: ms(certificate.validity().not_after),
             may_sign: usage.as_ref().is_none_or(|it| it.value.digital_signature()),

@@ -185,7 +185,7 @@ pub enum Answer {
     /// Why the client or the proposal is turned away, if it is.
     Barred(Option<String>),
     Foreseen(Outlook),
-    Members(Members),
+    Members(Box<Members>),
     Root(Sealed),
     /// With the master secret's hash. The replica's driver sends a [`Self::Certificate`] in its place.
     MayCertify(Box<Certify>, Option<Hash>),
@@ -356,6 +356,11 @@ impl Action {
                 | CustodyChange::MarkRenewals(..)
                 | CustodyChange::Roots(RootChange::GaveCa(_)),
             ) => Format::V6,
+            Self::Custody(CustodyChange::Grant(_, duties))
+                if duties.iter().any(|it| it.limits().is_some()) =>
+            {
+                Format::V7
+            }
             Self::SetRole(.., Some(role)) if role.needs_format_5() => Format::V5,
             _ => Format::needed_by(self).max(Format::OLDEST_REPLAYED),
         }

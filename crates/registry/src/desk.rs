@@ -394,7 +394,9 @@ impl Registry {
             }
             Wish::Saved(epoch) if is_confirmed => self.saved(*epoch, is_late),
             Wish::Receipt(release) if is_confirmed => Some(self.receipt_for(*release)),
-            Wish::Members if is_confirmed => Some(Answer::Members(self.members())),
+            Wish::Members if is_confirmed => {
+                Some(Answer::Members(self.members(&call.session.admin).into()))
+            }
             Wish::Actions(last) if is_confirmed && !is_late => self.records_through(*last),
             Wish::Admits(caller) if is_confirmed => {
                 let barred = self.state().view.policy.authorize(caller, 0).err();

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use kedge_core::{
     crypto::SecretKey,
     ids::{AppName, Hash, PublicKey},
-    login::{BACKDATE, HAS_LEEWAY, RENEWABLE, TITLE_OID, with_leeway},
+    login::{BACKDATE, HAS_LEEWAY, NAMED_APP_OID, RENEWABLE, TITLE_OID, with_leeway},
     policy::{Access, RoleName, bind_uri},
     roots::signer_uri,
     trust::RegistryRoot,
@@ -58,6 +58,8 @@ pub struct Online {
     pub certifier: Option<PublicKey>,
     pub lifetime: Duration,
     pub has_leeway: bool,
+    /// Its login asked for this app, so it is good for no other.
+    pub is_app_named: bool,
 }
 
 /// Both in PEM.
@@ -146,6 +148,9 @@ impl Ca {
         let mut params = client(&online.app, online.uri.clone(), now, validity)?;
         if online.has_leeway {
             (params.distinguished_name).push(DnType::from_oid(&TITLE_OID), HAS_LEEWAY);
+        }
+        if online.is_app_named {
+            (params.distinguished_name).push(DnType::from_oid(&NAMED_APP_OID), online.app.as_str());
         }
         let [organization, unit] = online.grounds.to_subject();
         params

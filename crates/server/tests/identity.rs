@@ -51,6 +51,7 @@ fn client_of(issuer: &Issuer) -> CertificateDer<'static> {
 
 fn to(app: &str) -> Vec<UriMapping> {
     vec![UriMapping {
+        is_choice: false,
         pattern: "spiffe://corp/*".into(),
         app: app.parse().ok(),
         may_write: false,
@@ -214,6 +215,7 @@ fn a_chain_with_many_certificates_of_one_name_is_not_searched() {
 fn renewed_by(root: &Ca) -> Vec<u8> {
     let online = Online {
         has_leeway: false,
+        is_app_named: false,
         app: "pay".parse().unwrap(),
         uri: "kedge://pay/api/read".into(),
         key: ClientKey::generate().unwrap().0,
@@ -293,7 +295,7 @@ fn log_in(front: &[u8], algorithms: &[&str], subject: &str) -> Result<String, St
         &terms,
         NOW_MS,
     )
-    .map(|it| it.0)
+    .map(|it| it.0.join(" "))
 }
 
 #[test]

@@ -12,15 +12,24 @@ use kedge_core::{
     error::Code,
     format::Format,
     ids::Hash,
-    login::{Petition, Ruling},
+    login::{Envelope, Petition, Plea, Ruling, Verdict},
     mounts::Mounts,
-    policy::{ClientCa, Named, PolicyChange, Standing, Subject, Tokens, UriMapping, VaultTerms},
+    policy::{
+        ClientCa, ClientId, ClientUri, Expiry, Named, PolicyChange, Scope, Standing, Subject,
+        Tokens, UriMapping, VaultTerms,
+    },
     trust::{RegistryRoot, TrustRoot},
     view::{Change, SecretState, View},
 };
-use kedge_server::notary::{Facts, Notary, anchors, tokens};
+use kedge_front::identity::identify;
+use kedge_server::{
+    notary::{Facts, Notary, anchors, tokens},
+    x509::{Ca, ClientKey},
+};
 use rcgen::KeyPair;
 use serde_json::{Value, json};
+
+const NOW_MS: u64 = 1_000_000_000_000;
 
 fn encode(bytes: impl AsRef<[u8]>) -> String {
     BASE64_URL_SAFE_NO_PAD.encode(bytes)
@@ -65,7 +74,7 @@ fn issuer(key: Value) -> Result<Named, String> {
 
 fn log_in(key: Value, token: &str) -> Result<String, String> {
     let issuer = issuer(key)?;
-    tokens::verify(token, &issuer, issuer.tokens.as_ref().unwrap(), 0).map(|it| it.0)
+    tokens::verify(token, &issuer, issuer.tokens.as_ref().unwrap(), 0).map(|it| it.0.join(" "))
 }
 
 /// A cluster with the apps `pay` and `ops`, whose port for Vault's clients is open.
@@ -81,6 +90,7 @@ impl Scene {
         let (root, (key, listed)) = (RegistryRoot::random(&mut rand::rng()), edwards());
         let trust = TrustRoot {
             registry: root.signing_key().public(),
+            node_ca: Ca::for_nodes(&root).certificate().unwrap(),
             ..TrustRoot::empty(Format::NEWEST)
         };
         let mut view = View::first(&trust);
@@ -118,20 +128,51 @@ impl Scene {
         self.change(PolicyChange::Standing(subject, Standing { at, revoked }));
     }
 
+    fn rule(&self, petition: &Petition) -> Ruling {
+        let facts = Facts {
+            view: &self.view,
+            time_ms: NOW_MS,
+            now: None,
+            awaits_witnesses: false,
+        };
+        self.notary.rule(petition, facts).0
+    }
+
+    fn token(&self, sub: impl Into<Value>) -> String {
+        let claims = with(claims(), "exp", NOW_MS / 1000 + 9);
+        token(&self.key, "EdDSA", with(claims, "sub", sub))
+    }
+
+    fn certificate(&self, sub: &str, app: &str) -> Vec<u8> {
+        let Ruling::Key(key) = self.rule(&Petition::Key) else {
+            panic!("no key");
+        };
+        let plea = Plea::LogIn {
+            issuer: "ci".parse().unwrap(),
+            token: self.token(sub),
+            key: ClientKey::generate().unwrap().0.spki(),
+            secret: None,
+            app: app.parse().ok(),
+        };
+        let envelope = Envelope::new(&mut rand::rng());
+        let petition = envelope.seal_plea(&plea, key.unverified(), &mut rand::rng());
+        let Ruling::Sealed { salt, verdict, .. } = self.rule(&petition.unwrap()) else {
+            panic!("no verdict");
+        };
+        match envelope.open_verdict(&salt, &verdict).unwrap() {
+            Ok(Verdict::Certificate(der)) => der.into(),
+            other => panic!("{other:?}"),
+        }
+    }
+
     /// The app that the holder of a token with this `sub` becomes.
     fn log_in(&self, sub: impl Into<Value>, app: Option<&str>) -> Result<String, Code> {
         let petition = Petition::LogIn {
             issuer: "ci".parse().unwrap(),
-            token: token(&self.key, "EdDSA", with(claims(), "sub", sub)).into(),
+            token: self.token(sub).into(),
             app: app.map(|it| it.parse().unwrap()),
         };
-        let facts = Facts {
-            view: &self.view,
-            time_ms: 1000,
-            now: None,
-            awaits_witnesses: false,
-        };
-        let (Ruling::LoggedIn(token, _), _) = self.notary.rule(&petition, facts) else {
+        let Ruling::LoggedIn(token, _) = self.rule(&petition) else {
             panic!("no answer");
         };
         let bearer =
@@ -142,6 +183,7 @@ impl Scene {
 
 fn mapping(pattern: &str, app: &str) -> UriMapping {
     UriMapping {
+        is_choice: false,
         pattern: format!("oidc://ci/{pattern}"),
         app: app.parse().ok(),
         may_write: false,
@@ -279,4 +321,60 @@ fn a_login_that_means_one_app_never_becomes_another() {
     assert_eq!(scene.log_in("job", None), Ok("pay".into()));
     assert_eq!(scene.log_in("job", Some("pay")), Ok("pay".into()));
     assert_eq!(scene.log_in("job", Some("ops")), Err(Code::Forbidden));
+}
+
+#[test]
+fn a_choice_gives_its_app_only_to_a_login_that_names_it_and_only_while_it_is_listed() {
+    let choice = UriMapping {
+        is_choice: true,
+        ..mapping("job", "ops")
+    };
+    let mut scene = Scene::new(vec![choice, mapping("*", "pay")]);
+    assert_eq!(scene.log_in("job", None), Ok("pay".into()));
+    assert_eq!(scene.log_in("job", Some("ops")), Ok("ops".into()));
+    assert_eq!(scene.log_in("web", Some("ops")), Err(Code::Forbidden));
+
+    let certificate = scene.certificate("job", "ops").into();
+    let app_at_a_node = |scene: &Scene| {
+        let algorithms =
+            rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms;
+        let cas = (&*scene.view.policy, scene.trust.ca_for_clients());
+        let caller = identify(cas, &certificate, &[], NOW_MS, algorithms.all);
+        caller.ok().map(|it| it.app.to_string())
+    };
+    assert_eq!(app_at_a_node(&scene), Some("ops".into()));
+    let (_, listed) = scene.view.policy.ca_named(&"ci".parse().unwrap()).unwrap();
+    let without = ClientCa::named(*listed.named.clone().unwrap(), vec![mapping("*", "pay")]);
+    scene.change(PolicyChange::AddClientCa(without));
+    assert_eq!(app_at_a_node(&scene), None);
+}
+
+#[test]
+fn a_client_has_the_same_rights_in_its_app_whether_or_not_it_named_that() {
+    let choice = UriMapping {
+        is_choice: true,
+        role: "few".parse().ok(),
+        ..mapping("job", "pay")
+    };
+    let scene = Scene::new(vec![choice, mapping("*", "pay")]);
+    let uri = ClientUri::parse("oidc://ci/job").unwrap();
+    let callers = scene.view.policy.callers_with(uri);
+    let roles = Vec::from_iter(callers.map(|it| it.access().to_string()));
+    assert_eq!(roles, ["role=few"; 2]);
+}
+
+#[test]
+fn a_revoked_client_does_not_come_back_by_another_element_of_a_list() {
+    let mut scene = Scene::new(vec![mapping("a", "pay"), mapping("b", "ops")]);
+    assert_eq!(scene.log_in(json!(["c", "b", "a"]), None), Ok("pay".into()));
+    let revoked = vec![ClientId::of("oidc://ci/b")];
+    scene.change(PolicyChange::Clients(
+        Scope::Uris,
+        revoked,
+        Default::default(),
+        Some(Expiry::NEVER),
+        None,
+    ));
+    assert_eq!(scene.log_in(json!(["a", "b"]), None), Err(Code::Forbidden));
+    assert_eq!(scene.log_in(json!(["a", "c"]), None), Ok("pay".into()));
 }

@@ -16,7 +16,7 @@ use kedge_core::{
     bearer::TokenText,
     error::Error,
     ids::{AppId, AppName, IncarnationId, Nonce},
-    login::{Petition, Ruling},
+    login::{Minute, Petition, Ruling},
     policy::CaName,
     status::Refusal,
 };
@@ -142,13 +142,20 @@ impl Lane {
             .record_stranger(Event::TokenRefused { from, why });
     }
 
+    fn minute(&self, from: IpAddr, minute: &Minute) {
+        self.audit.minute(from, minute);
+        if let Minute::Refused(why) = minute {
+            self.service.count_refused_login(why);
+        }
+    }
+
     /// The registry's ruling, which is on record before the client has it.
     pub async fn petition(&self, from: IpAddr, petition: Petition) -> Ruling {
         let mut ruling = self.service.petition(Source::Address(from), petition).await;
         if let Ruling::Sealed { minute, .. } = &mut ruling
             && let Some(minute) = minute.take()
         {
-            self.audit.minute(from, &minute);
+            self.minute(from, &minute);
         }
         ruling
     }
@@ -164,7 +171,7 @@ impl Lane {
         // † Its callers count as one address, so that they leave most places to the library's logins.
         match self.service.petition(Source::VaultPort, petition).await {
             Ruling::LoggedIn(token, minute) => {
-                minute.iter().for_each(|it| self.audit.minute(from, it));
+                minute.iter().for_each(|it| self.minute(from, it));
                 token
             }
             Ruling::Unheard(error) => Err(error),

@@ -4,19 +4,24 @@ use std::collections::{BTreeMap, VecDeque};
 
 use kedge_core::{
     ids::AppName,
-    status::Served,
+    login::NO_LISTED_KEY,
+    status::{RefusedLogins, Served},
     usage::{Refusals, Usages},
 };
 use tokio::time::Instant;
 
 /// Reviews, which are a second apart.
 const WINDOW: usize = 5;
+/// Logins are rarer than requests.
+const LOGIN_WINDOW: usize = 60;
 
 #[derive(Default)]
 pub(crate) struct Recent {
     reviews: VecDeque<Review>,
     /// Since the node started.
     refusals: BTreeMap<AppName, Refusals>,
+    /// For each review, and then since the last.
+    logins: (VecDeque<RefusedLogins>, RefusedLogins),
 }
 
 pub(crate) struct Review {
@@ -36,6 +41,26 @@ pub(crate) struct Activity {
 }
 
 impl Recent {
+    pub fn refuse_login(&mut self, why: &str) {
+        self.logins.1.add(&RefusedLogins {
+            count: 1,
+            unsigned: why.starts_with(NO_LISTED_KEY).into(),
+            why: why.into(),
+        });
+    }
+
+    /// Once a review.
+    pub fn refused_logins(&mut self) -> RefusedLogins {
+        let (past, latest) = &mut self.logins;
+        if past.len() == LOGIN_WINDOW {
+            past.pop_front();
+        }
+        past.push_back(std::mem::take(latest));
+        let mut sum = RefusedLogins::default();
+        past.iter().for_each(|it| sum.add(it));
+        sum
+    }
+
     pub fn add(&mut self, review: Review, lanes: usize) -> Served {
         for (app, activity) in review
             .apps
@@ -127,5 +152,21 @@ mod tests {
         assert_eq!(seen[1].busiest, Some((hog.clone(), 50)));
         assert_eq!(seen[5].most_refused, Some((hog, 3)));
         assert_eq!(seen[6], Served::default());
+    }
+
+    #[test]
+    fn refused_logins_show_for_a_minute_with_the_reason_that_an_admin_can_mend() {
+        let mut recent = Recent::default();
+        for why in ["expired", NO_LISTED_KEY, "revoked"] {
+            recent.refuse_login(why);
+        }
+        let seen = Vec::from_iter((0..61).map(|_| recent.refused_logins()));
+        let RefusedLogins {
+            count,
+            unsigned,
+            why,
+        } = &seen[59];
+        assert_eq!((*count, *unsigned, &why[..]), (3, 1, NO_LISTED_KEY));
+        assert_eq!(seen[60], RefusedLogins::default());
     }
 }

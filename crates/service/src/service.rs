@@ -12,6 +12,7 @@ use std::{
 
 use kedge_audit::{Room, Subfolder, Trail};
 use kedge_core::{
+    format::Format,
     ids::AppName,
     log::{Block, Header},
     named::ParsedKeys,
@@ -218,6 +219,10 @@ impl Service {
             .clone()
     }
 
+    pub(crate) fn count_refused_login(&self, why: &str) {
+        self.recent.lock().refuse_login(why);
+    }
+
     /// Once a second.
     pub(crate) fn review(&self, rush: Rush) {
         let _freed_outside_the_lock = std::mem::take(&mut *self.parsed_keys.lock());
@@ -243,6 +248,10 @@ impl Service {
         let review = Review { at, totals, apps };
         let mut served = self.recent.lock().add(review, self.meters.len());
         served.stalled_percent = self.stalls.lock().percent();
+        let logins = self.recent.lock().refused_logins();
+        if (self.gate.standing().view.as_ref()).is_some_and(|it| it.format >= Format::V7) {
+            served.logins = logins;
+        }
         // The share is only brought up to date while requests come.
         if served.asked != [0; 3] {
             let ignored = (self.meters.iter()).map(|it| it.ignored_percent.load(Relaxed));

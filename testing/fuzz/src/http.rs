@@ -154,6 +154,7 @@ pub fn client_uri(input: &[u8]) {
     }
     let scheme = UriScheme::Mapped(
         vec![UriMapping {
+            is_choice: false,
             pattern: pattern.into(),
             app: None,
             may_write: false,

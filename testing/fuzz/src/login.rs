@@ -68,6 +68,7 @@ pub fn petition_seeds() -> Vec<Vec<u8>> {
             token,
             key: vec![1],
             secret: None,
+            app: None,
         },
         Plea::Signed {
             wish: Wish::Renew,

@@ -57,6 +57,7 @@ impl Issuer {
             issuer: NAME.parse()?,
             token_file,
             secret: None,
+            app: None,
         })
     }
 }

@@ -11,8 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Access, Caller, ClientCa, ClientId, Mappings, Policy, Scope, Tokens, UriScheme,
-    pattern::{segments, split_uri},
-    shared::Aside,
+    pattern::split_uri, shared::Aside,
 };
 use crate::{
     error::{Code, Error, Reason},
@@ -83,7 +82,17 @@ impl<'a> ClientUri<'a> {
 impl Caller {
     /// Who has `uri` in a certificate from this CA, if its mappings admit it. It has no end yet.
     pub fn of(hash: Hash, ca: &Arc<ClientCa>, uri: ClientUri<'_>) -> Option<Self> {
-        let (app, instance, access) = ca.uris.name(uri.name)?;
+        Self::naming(None, hash, ca, uri)
+    }
+
+    /// The same for a client whose login may have named an app. It can still turn out to be of another.
+    pub fn naming(
+        app: Option<&AppName>,
+        hash: Hash,
+        ca: &Arc<ClientCa>,
+        uri: ClientUri<'_>,
+    ) -> Option<Self> {
+        let (app, instance, access) = ca.uris.name(uri.name, app)?;
         if ca.tokens().is_some() && !uri.name.split('/').all(Tokens::is_segment) {
             return None;
         }
@@ -117,10 +126,14 @@ impl Caller {
 }
 
 impl Policy {
-    /// Whom each listed CA, revoked or not, would make of `uri`.
-    pub fn callers_with(&self, uri: ClientUri<'_>) -> impl Iterator<Item = Caller> {
+    /// Whom each listed CA, revoked or not, would make of `uri`, also by a choice of app.
+    pub fn callers_with<'a>(&'a self, uri: ClientUri<'a>) -> impl Iterator<Item = Caller> {
         let cas = self.client_cas.iter().chain(&self.revoked_cas);
-        cas.filter_map(move |(&hash, ca)| Caller::of(hash, ca, uri))
+        cas.flat_map(move |(&hash, ca)| {
+            let choices = ca.uris.mappings().choices(uri.name).map(Some);
+            let apps = [None].into_iter().chain(choices);
+            apps.filter_map(move |app| Caller::naming(app.as_ref(), hash, ca, uri))
+        })
     }
 
     /// For a handshake. Before format 4 a serial number was revoked only in the app that its certificate had then.
@@ -167,7 +180,8 @@ impl Policy {
             return Ok(None);
         }
         // † Hosts control the timer that closes connections, so each request meets today's mappings.
-        let named = ca.uris.grant(&caller.uri());
+        let uri = caller.uri();
+        let named = ca.uris.name(&uri, Some(&caller.app)).map(|it| (it.0, it.2));
         let access = named.filter(|(app, _)| *app == caller.app);
         let unmapped = "its CA's mappings no longer give this certificate this app; connect again";
         let unmapped = || Error::new(Code::Forbidden, unmapped).because(Reason::Reconnect);
@@ -249,21 +263,25 @@ impl UriScheme {
     }
 
     /// The app, the instance, and what it may do.
-    fn name<'a>(&self, uri: &'a str) -> Option<(AppName, &'a str, Access)> {
+    fn name<'a>(&self, uri: &'a str, app: Option<&AppName>) -> Option<(AppName, &'a str, Access)> {
         let native = Access::split_uri(uri);
         let Self::Mapped(mappings) = self else {
             return native;
         };
-        let mapping = mappings.first_match(uri)?;
-        let named = segments(&mapping.pattern, uri).find(|(pattern, _)| *pattern == "{app}");
-        let app = named.map_or(mapping.app.clone(), |(_, app)| app.parse().ok())?;
+        let mapping = &mappings[mappings.deciding(uri, app)?];
+        let app = mapping.app_of(uri)?;
+        let given = match mapping.role_segment() {
+            // With no role, it would read all of the app.
+            Some(at) => Some(uri.split('/').nth(at)?.parse().ok()?),
+            None => mapping.role.clone(),
+        };
         // No mapping frees a certificate from the role that it names.
         let role = native.and_then(|(.., access)| access.role());
-        let role = role.as_ref().or(mapping.role.as_ref());
+        let role = role.as_ref().or(given.as_ref());
         Some((app, uri, Access::of(mapping.may_write, role)))
     }
 
     pub fn grant(&self, uri: &str) -> Option<(AppName, Access)> {
-        self.name(uri).map(|(app, _, access)| (app, access))
+        self.name(uri, None).map(|(app, _, access)| (app, access))
     }
 }

@@ -15,7 +15,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::{
     RoleName, Shared,
-    pattern::{covers, overlap},
+    pattern::{OPEN, OPEN_WITH_SLASH, covers, overlap},
     shared::{Aside, digesting_for},
 };
 use crate::{
@@ -25,20 +25,29 @@ use crate::{
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UriMapping {
-    /// A URI in which a segment may be `*`, for any, or `{app}`, for the app's name.
+    /// A URI in which a segment may be `*`, for any, or `{app}` or `{role}`, for that one's name.
     pub pattern: String,
     /// The app, if the pattern has no `{app}`.
     pub app: Option<AppName>,
     pub may_write: bool,
     #[serde(with = "since_2")]
     pub role: Option<RoleName>,
+    /// It counts only for a login that names the app which it gives.
+    #[serde(with = "crate::format::since_7")]
+    pub is_choice: bool,
 }
 
 /// Encoded like a list. Cheap to clone.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Mappings {
     list: Shared<Vec<UriMapping>>,
-    by_pattern: Aside<Arc<OnceLock<Vec<u32>>>>,
+    index: Aside<Arc<OnceLock<Index>>>,
+}
+
+#[derive(Debug)]
+pub(super) struct Index {
+    by_pattern: Vec<u32>,
+    has_choices: bool,
 }
 
 /// What an open segment stands for in the text that is looked up.
@@ -49,15 +58,65 @@ enum Open {
 }
 
 impl Mappings {
-    /// The one that decides for this URI.
+    /// The one that decides for this URI, if its client names no app.
     pub fn first_match(&self, uri: &str) -> Option<&UriMapping> {
-        self.covering(uri).min().map(|at| &self[at])
+        self.deciding(uri, None).map(|at| &self[at])
+    }
+
+    /// The place of the one that decides, for a client that may have named an app.
+    pub fn deciding(&self, uri: &str, app: Option<&AppName>) -> Option<usize> {
+        // † A choice gives nothing to a client that has not asked for its app.
+        let is_offered = |it: &UriMapping| app.is_some_and(|app| it.gives(app, uri));
+        let first = self.first_covering(uri, |it| !it.is_choice || is_offered(it))?;
+        if app.is_some() || !self.has_choices() {
+            return Some(first);
+        }
+        // † A client's rights in its app don't depend on whether it named that, since a sequencer can't tell.
+        (self[first].app_of(uri)).map_or(Some(first), |app| self.deciding(uri, Some(&app)))
+    }
+
+    pub(super) fn has_choices(&self) -> bool {
+        self.index().has_choices
+    }
+
+    /// The apps that a client with this URI could name.
+    pub fn choices<'a>(&'a self, uri: &'a str) -> impl Iterator<Item = AppName> {
+        let all = self
+            .with_covering_patterns(uri)
+            .flatten()
+            .map(|&at| &self[at as usize]);
+        all.filter(|it| it.is_choice)
+            .filter_map(|it| it.app_of(uri))
+    }
+
+    /// An earlier one that takes every client of the one in this place.
+    pub fn hiding(&self, place: usize) -> Option<&UriMapping> {
+        let own = &self[place];
+        let is_same_choice = |it: &UriMapping| {
+            own.is_choice && (&it.app, it.app_segment()) == (&own.app, own.app_segment())
+        };
+        let first = self.first_covering(&own.pattern, |it| !it.is_choice || is_same_choice(it));
+        first.filter(|it| *it < place).map(|it| &self[it])
+    }
+
+    fn first_covering(&self, narrow: &str, counts: impl Fn(&UriMapping) -> bool) -> Option<usize> {
+        let first = |same: &[u32]| {
+            same.iter()
+                .map(|&at| at as usize)
+                .find(|&at| counts(&self[at]))
+        };
+        self.with_covering_patterns(narrow).filter_map(first).min()
+    }
+
+    fn with_covering_patterns(&self, narrow: &str) -> impl Iterator<Item = &[u32]> {
+        (self.search(narrow, Open::Itself))
+            .filter(move |same| covers(self.pattern(same[0]), narrow))
     }
 
     /// For each pattern that matches all that `narrow` does, its first place. They come in no order.
     pub(super) fn covering(&self, narrow: &str) -> impl Iterator<Item = usize> {
-        let first = (self.search(narrow, Open::Itself)).map(|same| same[0] as usize);
-        first.filter(move |&at| covers(&self[at].pattern, narrow))
+        self.with_covering_patterns(narrow)
+            .map(|same| same[0] as usize)
     }
 
     /// The places of those that could match one URI with `pattern`, in order.
@@ -100,12 +159,19 @@ impl Mappings {
         self.iter().map(|it| it.pattern.len() + names(it)).sum()
     }
 
-    pub(super) fn index(&self) {
-        self.by_pattern();
+    pub(super) fn index(&self) -> &Index {
+        self.index.0.get_or_init(|| {
+            let mut by_pattern = Vec::from_iter(0..self.len() as u32);
+            by_pattern.sort_by_key(|&at| self.pattern(at));
+            Index {
+                by_pattern,
+                has_choices: self.iter().any(|it| it.is_choice),
+            }
+        })
     }
 
     /// Their places, in order.
-    fn with_pattern(&self, pattern: &str) -> &[u32] {
+    pub(super) fn with_pattern(&self, pattern: &str) -> &[u32] {
         equal_range(self.by_pattern(), pattern, |at| self.pattern(at))
     }
 
@@ -119,7 +185,7 @@ impl Mappings {
                 let Some(rest) = rest else { return Some(range) };
                 let (own, head_at) = (head(rest), |at| head(&self.pattern(at)[same_bytes..]));
                 let rest = own.ends_with('/').then(|| &rest[own.len()..]);
-                let wild = rest.map_or(["*", "{app}"], |_| ["*/", "{app}/"]);
+                let wild = rest.map_or(OPEN, |_| OPEN_WITH_SLASH);
                 if open == Open::Any && wild.contains(&own) {
                     while let Some(head) = range.first().map(|&at| head_at(at)) {
                         let same = range.partition_point(|&at| head_at(at) == head);
@@ -144,11 +210,7 @@ impl Mappings {
     }
 
     fn by_pattern(&self) -> &[u32] {
-        self.by_pattern.0.get_or_init(|| {
-            let mut places = Vec::from_iter(0..self.len() as u32);
-            places.sort_by_key(|&at| self.pattern(at));
-            places
-        })
+        &self.index().by_pattern
     }
 
     fn pattern(&self, at: u32) -> &str {
@@ -185,13 +247,37 @@ impl UriMapping {
                 it.app.clone(),
                 it.may_write,
                 it.role.clone(),
+                it.role_segment(),
             )
         };
-        overlap(&self.pattern, &later.pattern) && terms(self) != terms(later)
+        let is_of_other_app = self
+            .app
+            .as_ref()
+            .zip(later.app.as_ref())
+            .is_some_and(|(a, b)| a != b);
+        !(self.is_choice && is_of_other_app)
+            && overlap(&self.pattern, &later.pattern)
+            && terms(self) != terms(later)
     }
 
     pub(super) fn app_segment(&self) -> Option<usize> {
         self.pattern.split('/').position(|it| it == "{app}")
+    }
+
+    pub fn role_segment(&self) -> Option<usize> {
+        self.pattern.split('/').position(|it| it == "{role}")
+    }
+
+    fn gives(&self, app: &AppName, uri: &str) -> bool {
+        (self.app.as_ref()).map_or_else(|| self.app_of(uri).as_ref() == Some(app), |own| own == app)
+    }
+
+    /// The app that it gives to a URI which it matches.
+    pub(super) fn app_of(&self, uri: &str) -> Option<AppName> {
+        match self.app_segment() {
+            Some(at) => uri.split('/').nth(at)?.parse().ok(),
+            None => self.app.clone(),
+        }
     }
 }
 
@@ -203,7 +289,8 @@ impl fmt::Display for UriMapping {
             .iter()
             .try_for_each(|app| write!(f, ",app={app}"))?;
         (self.role.iter()).try_for_each(|role| write!(f, ",role={role}"))?;
-        f.write_str(if self.may_write { ",write" } else { "" })
+        f.write_str(if self.may_write { ",write" } else { "" })?;
+        f.write_str(if self.is_choice { ",choice" } else { "" })
     }
 }
 
@@ -217,8 +304,8 @@ impl Deref for Mappings {
 
 impl From<Vec<UriMapping>> for Mappings {
     fn from(list: Vec<UriMapping>) -> Self {
-        let (list, by_pattern) = (list.into(), Aside::default());
-        Self { list, by_pattern }
+        let (list, index) = (list.into(), Aside::default());
+        Self { list, index }
     }
 }
 
@@ -252,7 +339,9 @@ pub(super) mod tests {
     use crate::policy::pattern::matches;
 
     /// Some sort before a slash and some after, and some begin with another.
-    const SEGMENTS: [&str; 10] = ["a", "a", "a-", "ab", "B", "", "*", "*", "*a", "{app}"];
+    const SEGMENTS: [&str; 11] = [
+        "a", "a", "a-", "ab", "B", "", "*", "*", "*a", "{app}", "{role}",
+    ];
 
     fn text() -> impl Strategy<Value = String> {
         vec(select(&SEGMENTS[..]), 1..5).prop_map(|it| it.join("/"))
@@ -263,6 +352,7 @@ pub(super) mod tests {
         let mapping = (text(), app, any::<bool>()).prop_map(|(pattern, app, may_write)| {
             let role = None;
             UriMapping {
+                is_choice: false,
                 pattern,
                 app,
                 may_write,

@@ -25,6 +25,7 @@ pub type CaName = AppName;
 pub type Anchors = BTreeMap<ClientId, Vec<u8>>;
 
 pub const MAX_ANCHORS: usize = 32;
+const MAX_URIS_A_TOKEN: usize = 1024;
 pub const MAX_ANCHOR_BYTES: usize = 48 << 10;
 /// † No claim can add a segment, and so pass for another client.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
@@ -65,6 +66,28 @@ pub struct Tokens {
 }
 
 impl Tokens {
+    /// The URIs of a token of this issuer: one, or one for each element of a claim that is a list.
+    /// `segments_of` gives a claim's values as a URI has them.
+    pub fn uris(
+        &self,
+        issuer: &CaName,
+        segments_of: impl Fn(&str) -> Result<Vec<String>, String>,
+    ) -> Result<Vec<String>, String> {
+        let mut uris = vec![uri_prefix(issuer)];
+        for claim in &self.claims {
+            let segments = segments_of(claim)?;
+            if uris.len() * segments.len() > MAX_URIS_A_TOKEN {
+                return Err(format!(
+                    "the token's lists give it over {MAX_URIS_A_TOKEN} names"
+                ));
+            }
+            let longer =
+                |uri: &String| Vec::from_iter(segments.iter().map(|it| format!("{uri}/{it}")));
+            uris = uris.iter().flat_map(longer).collect();
+        }
+        Ok(uris)
+    }
+
     pub fn segment(claim: &str) -> String {
         utf8_percent_encode(claim, ESCAPED).to_string()
     }

@@ -1,13 +1,21 @@
-//! Clients' URIs as text: the master secret that one names, and patterns with `*` and `{app}`.
+//! Clients' URIs as text: the master secret that one names, and patterns with `*`, `{app}` and `{role}`.
 
 use crate::ids::Hash;
+
+/// The segments that match any, and the same with their slashes.
+pub(super) const OPEN: [&str; 3] = ["*", "{app}", "{role}"];
+pub(super) const OPEN_WITH_SLASH: [&str; 3] = ["*/", "{app}/", "{role}/"];
+
+pub fn is_open(segment: &str) -> bool {
+    OPEN.contains(&segment)
+}
 
 pub(super) fn matches(pattern: &str, uri: &str) -> bool {
     const HOST: usize = 2;
     let is_match = |(at, (pattern, segment)): (usize, (&str, &str))| match pattern {
         // A host in capitals looks like the same client, and would be another.
         "*" if at == HOST && segment.contains(char::is_uppercase) => false,
-        "*" | "{app}" => !segment.is_empty(),
+        _ if is_open(pattern) => !segment.is_empty(),
         _ => pattern == segment,
     };
     segments(pattern, uri).enumerate().all(is_match)
@@ -16,7 +24,6 @@ pub(super) fn matches(pattern: &str, uri: &str) -> bool {
 
 /// Whether some URI could match both.
 pub(super) fn overlap(one: &str, other: &str) -> bool {
-    let is_open = |segment| matches!(segment, "*" | "{app}");
     segments(one, other).all(|(a, b)| a == b || is_open(a) || is_open(b))
         && one.split('/').count() == other.split('/').count()
 }
@@ -27,10 +34,7 @@ pub(super) fn covers(wide: &str, narrow: &str) -> bool {
     matches(wide, narrow)
 }
 
-pub(super) fn segments<'a>(
-    pattern: &'a str,
-    uri: &'a str,
-) -> impl Iterator<Item = (&'a str, &'a str)> {
+fn segments<'a>(pattern: &'a str, uri: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
     pattern.split('/').zip(uri.split('/'))
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A client's URI starts with the listing's name, but a revocation is meant for the client.
 
-use super::{Caller, ClientCa, ClientId, Named, Policy, Scope, Tokens, uri_prefix};
+use super::{Caller, ClientCa, ClientId, Named, Policy, Scope, Tokens};
 use crate::{
     error::{Code, Error},
     ids::Hash,
@@ -10,19 +10,20 @@ use crate::{
 
 impl Policy {
     /// † Refuses a client of CA `hash` that is revoked under another listing of its issuer.
-    /// `segment_of` gives a claim as its URI would have it, if that is known.
+    /// `own` has more names that it goes by, and `segments_of` is as for [`Tokens::uris`].
     pub fn check_other_names(
         &self,
         hash: &Hash,
-        segment_of: impl Fn(&str) -> Option<String>,
+        own: &[String],
+        segments_of: impl Fn(&str) -> Result<Vec<String>, String>,
     ) -> Result<(), Error> {
         let Some(revoked) = self.revoked_clients.get(&Scope::Uris) else {
             return Ok(());
         };
-        let mut uris = self.twins_of(hash).filter_map(|(twin, tokens)| {
-            let add = |uri: String, claim: &String| Some(uri + "/" + &segment_of(claim)?);
-            tokens.claims.iter().try_fold(uri_prefix(&twin.name), add)
-        });
+        let twins = self.twins_of(hash);
+        let others = twins
+            .flat_map(|(twin, tokens)| tokens.uris(&twin.name, &segments_of).unwrap_or_default());
+        let mut uris = own.iter().cloned().chain(others);
         match uris.find(|uri| revoked.contains(ClientId::of(uri))) {
             Some(uri) => Err(Error::new(
                 Code::Forbidden,
@@ -37,9 +38,10 @@ impl Policy {
         let Some(tokens) = self.client_cas.get(&caller.ca).and_then(|it| it.tokens()) else {
             return Ok(());
         };
-        self.check_other_names(&caller.ca, |claim| {
-            let from_end = tokens.claims.iter().rev().position(|it| it == claim)?;
-            caller.instance.rsplit('/').nth(from_end).map(Into::into)
+        self.check_other_names(&caller.ca, &[], |claim| {
+            let from_end = tokens.claims.iter().rev().position(|it| it == claim);
+            let segment = from_end.and_then(|it| caller.instance.rsplit('/').nth(it));
+            Ok(Vec::from_iter(segment.map(Into::into)))
         })
     }
 

@@ -19,6 +19,7 @@ fn welcomed(port: &mut Port) -> Stream {
         token: String::new(),
         key: Vec::new(),
         secret: None,
+        app: None,
     };
     let key = PetitionKey(UnsealKey::from_seed(&script::key(3)).public());
     let envelope = Envelope::new(rng);

@@ -36,6 +36,7 @@ fn issuer(key: ClientId, app: &str) -> ClientCa {
         is_separate: false,
     };
     let mapping = UriMapping {
+        is_choice: false,
         pattern: "oidc://ci/*".into(),
         app: app.parse().ok(),
         may_write: true,

@@ -23,7 +23,7 @@ use serde_json::json;
 
 use super::{
     Operator, Registry, issuers,
-    naming::{parse_mapping, parse_pattern},
+    naming::{check_mappings, parse_mapping, parse_pattern},
     proposal,
 };
 use crate::report::{Report, count, table};
@@ -35,7 +35,7 @@ pub enum Command {
         /// The CA's certificate, in PEM
         certificate: PathBuf,
         /// Such as 'spiffe://example.org/ns/prod/sa/{app}' or 'spiffe://example.org/ns/*/sa/api,app=payments,write'.
-        /// A segment * matches any, and {app} names the app. Repeat for several; the first match decides
+        /// A segment * matches any, {app} names the app, and {role} the role. Repeat for several; the first match decides
         #[arg(
             long = "map",
             required = true,
@@ -114,6 +114,7 @@ impl Command {
                 let listed = policy.client_cas.get(&Hash::of_bytes(&ca.der));
                 ca.renewers = listed.map(|it| it.renewers.clone()).unwrap_or_default();
                 operator.check_genesis(&status.view)?;
+                check_mappings(&ca, &status.view)?;
                 remember_genesis(operator, &certificate, &status.view)?;
                 issuers::order(operator, ca, &status)
             }

@@ -91,7 +91,7 @@ impl Can {
                 view.authorize(&caller, registry.any_status()?.stamp.time_ms)?;
                 caller
             }
-            (None, Some(uri)) if uri.contains("://") => self.by_uri(view, uri)?,
+            (None, Some(uri)) if uri.contains("://") => self.by_uri(view, app, uri)?,
             (None, instance) => {
                 instance.map(naming::check_instance).transpose()?;
                 let told = (self.role.is_some() || self.write || self.read_only)
@@ -128,9 +128,17 @@ impl Can {
         }
     }
 
-    fn by_uri(&self, view: &View, uri: &str) -> Result<Caller> {
+    fn by_uri(&self, view: &View, app: &AppName, uri: &str) -> Result<Caller> {
         let policy = &view.policy;
-        let all = naming::callers(policy, uri).with_context(|| format!("cannot use {uri:?}"))?;
+        let mut all =
+            naming::callers(policy, uri).with_context(|| format!("cannot use {uri:?}"))?;
+        // Where a login has a choice, it is the one that names this app.
+        let chosen = std::collections::BTreeMap::from_iter(
+            all.iter()
+                .filter(|it| it.app == *app)
+                .map(|it| (it.ca, it.clone())),
+        );
+        all.retain(|it| chosen.get(&it.ca).is_none_or(|own| own == it));
         let mut trusted = all
             .iter()
             .filter(|it| policy.client_cas.contains_key(&it.ca));

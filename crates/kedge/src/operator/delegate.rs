@@ -4,13 +4,15 @@ use std::{
     collections::BTreeSet,
     io::{IsTerminal, stderr, stdin},
     path::PathBuf,
+    time::SystemTime,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use kedge_core::{
-    custody::{CustodyChange, Duty},
+    custody::{CustodyChange, Duty, Limits},
     ids::{AppName, PublicKey},
+    policy::RoleName,
 };
 use kedge_registry::admin::Action;
 use kedge_server::files::Stored;
@@ -38,6 +40,12 @@ pub enum Command {
         key: PublicKey,
         #[command(flatten)]
         duties: Duties,
+        /// With --certify: only clients with this role, and none that is renewable
+        #[arg(long, requires = "certify")]
+        role: Option<RoleName>,
+        /// With --certify: only certificates that end by then, such as 4h from now or 2027-03-01T18:00:00Z
+        #[arg(long, requires = "certify", value_name = "TIME", value_parser = parse_end)]
+        until: Option<u32>,
     },
     /// End all of a key's duties, and cut off the clients that it has certified. Needs one admin
     Remove {
@@ -85,7 +93,12 @@ impl Command {
                 );
                 Ok(Report::new(text, json!({"key": key})))
             }
-            Self::Add { key, duties } => {
+            Self::Add {
+                key,
+                duties,
+                role,
+                until,
+            } => {
                 ensure!(
                     duties.certify.is_empty() || operator.present_client_ca_key()?.is_none(),
                     "this cluster's clients are certified with its client-ca.key, and not by the registry; run `kedge root replace`, and delete that file"
@@ -94,7 +107,16 @@ impl Command {
                     duties.backup.then_some(Duty::Backup),
                     duties.audit.then_some(Duty::Audit),
                 ];
-                let apps = duties.certify.into_iter().map(Duty::Certify);
+                let limits = Limits {
+                    role,
+                    until_s: until,
+                };
+                let apps = duties.certify.into_iter().map(|app| {
+                    match limits.role.is_some() || until.is_some() {
+                        true => Duty::CertifyWithin(app, limits.clone().into()),
+                        false => Duty::Certify(app),
+                    }
+                });
                 let duties = BTreeSet::from_iter(flags.into_iter().flatten().chain(apps));
                 let grant = CustodyChange::Grant(key, duties);
                 proposal::order(operator, Action::Custody(grant))
@@ -123,6 +145,18 @@ impl Command {
             }
         }
     }
+}
+
+fn parse_end(text: &str) -> Result<u32> {
+    let now = SystemTime::now();
+    let end = match humantime::parse_duration(text) {
+        Ok(span) => now.checked_add(span).context("that is too far off")?,
+        Err(_) => humantime::parse_rfc3339_weak(text)
+            .context("give a span such as 4h, or a time in UTC")?,
+    };
+    ensure!(end > now, "that time has passed");
+    let end_s = end.duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
+    u32::try_from(end_s).context("that is too far off")
 }
 
 fn remove(operator: &mut Operator, key: PublicKey, keep_clients: bool) -> Result<Report> {

@@ -10,8 +10,8 @@ use clap::Args;
 use kedge_client::{Login, files::read_text};
 use kedge_core::{
     format::Format,
-    ids::Hash,
-    policy::{Anchors, CaName, ClientCa, Named, Policy, Tokens, UriMapping, uri_prefix},
+    ids::{AppName, Hash},
+    policy::{Anchors, CaName, ClientCa, Named, Policy, Tokens, UriMapping, is_open, uri_prefix},
     view::View,
 };
 use kedge_registry::admin::{Action, Status};
@@ -52,7 +52,7 @@ pub struct AddIssuer {
     #[arg(
         long = "map",
         required = true,
-        value_name = "PATTERN[,app=NAME][,write|,role=NAME]"
+        value_name = "PATTERN[,app=NAME][,write|,role=NAME][,choice]"
     )]
     #[arg(value_parser = naming::parse_mapping)]
     mappings: Vec<UriMapping>,
@@ -80,6 +80,9 @@ pub struct WriteProfile {
         value_name = "FILE"
     )]
     token_file: PathBuf,
+    /// The app that its logins name [default: whichever the mappings give]
+    #[arg(long, value_name = "NAME")]
+    app: Option<AppName>,
     #[arg(long, default_value = "kedge.toml", value_name = "FILE")]
     out: PathBuf,
 }
@@ -111,6 +114,7 @@ impl AddIssuer {
             lifetime_seconds: self.lifetime.as_secs() as u32,
         };
         let mut ca = named(self.name, anchors, self.keeper, Some(tokens), self.mappings)?;
+        naming::check_mappings(&ca, &status.view)?;
         check_not_outdated(&self.keys, &ca, policy)?;
         let kin = presume_twins(&mut ca, &status.view, self.separate);
         let mut report = order(operator, ca, &status)?;
@@ -131,6 +135,7 @@ impl WriteProfile {
         let Self {
             name,
             token_file,
+            app,
             out,
         } = self;
         let view = Registry::connect(operator)?.status(operator)?.view;
@@ -158,6 +163,7 @@ impl WriteProfile {
         profile.login = Some(Login {
             issuer: name,
             token_file,
+            app,
             secret,
         });
         files::write_private(&out, profile.to_toml().as_bytes())?;
@@ -197,7 +203,7 @@ fn presume_twins(ca: &mut ClientCa, view: &View, is_separate: bool) -> String {
 
 pub fn check_can_match(issuer: &CaName, claims: &[String], mapping: &UriMapping) -> Result<()> {
     let (prefix, pattern) = (uri_prefix(issuer) + "/", &mapping.pattern);
-    let is_possible = |it: &str| it == "*" || it == "{app}" || Tokens::is_segment(it);
+    let is_possible = |it: &str| is_open(it) || Tokens::is_segment(it);
     let segments = pattern
         .strip_prefix(&prefix)
         .map(|it| it.split('/').count());

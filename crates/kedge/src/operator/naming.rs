@@ -14,8 +14,9 @@ use anyhow::{Context, Result, bail, ensure};
 use kedge_client::files::{read_text, read_text_within};
 use kedge_core::{
     error::{Code, Error},
-    ids::AppName,
-    policy::{Access, App, Caller, ClientUri, Policy, UriMapping},
+    format::Format,
+    ids::{AppName, Hash},
+    policy::{Access, App, Caller, ClientCa, ClientUri, Mappings, Policy, UriMapping, is_open},
     view::View,
 };
 use kedge_server::{notary::anchors, x509};
@@ -63,7 +64,7 @@ pub fn callers(policy: &Policy, uri: &str) -> Result<Vec<Caller>> {
     Ok(each_caller(policy, uri)?.collect())
 }
 
-fn each_caller(policy: &Policy, uri: &str) -> Result<impl Iterator<Item = Caller>> {
+fn each_caller<'a>(policy: &'a Policy, uri: &'a str) -> Result<impl Iterator<Item = Caller>> {
     let uri = ClientUri::parse(uri).map_err(anyhow::Error::msg)?;
     let exists = |caller: &Caller| policy.apps.contains_key(&caller.app);
     let mut callers = policy.callers_with(uri).filter(exists).peekable();
@@ -162,17 +163,24 @@ pub(super) fn find<'a>(view: &'a View, name: &AppName) -> Result<&'a App, Error>
 }
 
 pub fn parse_pattern(pattern: &str) -> Result<String> {
-    let is_wild = |segment: &str| segment == "*" || segment == "{app}";
+    ensure!(
+        !pattern.contains("{role}"),
+        "only a mapping has {{role}}; write * for it here"
+    );
+    parse_any_pattern(pattern)
+}
+
+fn parse_any_pattern(pattern: &str) -> Result<String> {
     ensure!(
         pattern
             .split('/')
-            .all(|it| is_wild(it) || !it.contains(['*', '{', '}'])),
-        "* and {{app}} must each be a whole segment"
+            .all(|it| is_open(it) || !it.contains(['*', '{', '}'])),
+        "*, {{app}} and {{role}} must each be a whole segment"
     );
     let example = Vec::from_iter(
         pattern
             .split('/')
-            .map(|it| if is_wild(it) { "a" } else { it }),
+            .map(|it| if is_open(it) { "a" } else { it }),
     );
     match ClientUri::parse(&example.join("/")) {
         Ok(uri) if uri.secret.is_none() => Ok(pattern.into()),
@@ -184,7 +192,8 @@ pub fn parse_pattern(pattern: &str) -> Result<String> {
 pub fn parse_mapping(text: &str) -> Result<UriMapping> {
     let mut parts = text.split(',').map(str::trim);
     let mut mapping = UriMapping {
-        pattern: parse_pattern(parts.next().unwrap_or_default())?,
+        is_choice: false,
+        pattern: parse_any_pattern(parts.next().unwrap_or_default())?,
         app: None,
         may_write: false,
         role: None,
@@ -193,21 +202,62 @@ pub fn parse_mapping(text: &str) -> Result<UriMapping> {
         match part.strip_prefix("app=") {
             Some(app) => mapping.app = Some(app.parse()?),
             None if part == "write" => mapping.may_write = true,
+            None if part == "choice" && mapping.pattern.starts_with("oidc://") => {
+                mapping.is_choice = true
+            }
             None => match part.strip_prefix("role=") {
                 Some(role) => mapping.role = Some(role.parse()?),
-                None => bail!("{part:?} is none of `app=NAME`, `role=NAME` and `write`"),
+                None => bail!(
+                    "{part:?} is none of `app=NAME`, `role=NAME`, `write` and, for a token issuer, `choice`"
+                ),
             },
         }
     }
-    ensure!(
-        !mapping.may_write || mapping.role.is_none(),
-        "give `write` or a role, not both"
-    );
     let segments = || mapping.pattern.split('/');
+    let roles =
+        segments().filter(|&it| it == "{role}").count() + usize::from(mapping.role.is_some());
+    ensure!(
+        roles + usize::from(mapping.may_write) <= 1,
+        "give `write` or a role, not both, and name a role only once"
+    );
     let named = segments().filter(|&it| it == "{app}").count();
     ensure!(
         named + usize::from(mapping.app.is_some()) == 1,
         "name the app exactly once: with {{app}} in the pattern, or with `,app=NAME`"
     );
     Ok(mapping)
+}
+
+/// For the one in this place of a CA's new list. A mapping that the CA has already is left as it is.
+pub fn check_in_list(
+    new: &Mappings,
+    place: usize,
+    old: Option<&Mappings>,
+    format: Format,
+) -> Result<()> {
+    let mapping = &new[place];
+    // Servers of release 0.6.0 would pass over it, and go by a later mapping.
+    ensure!(
+        (mapping.role_segment().is_none() && !mapping.is_choice) || format >= Format::V7,
+        "{{role}} and `choice` need format 7: finish the upgrade with `kedge format raise`"
+    );
+    let was_hidden = || {
+        old.is_some_and(|old| {
+            old.position(mapping)
+                .is_some_and(|at| old.hiding(at).is_some())
+        })
+    };
+    match new.hiding(place).filter(|_| !was_hidden()) {
+        Some(first) => bail!(
+            "{mapping} could never match, since {first} comes first and takes all of its clients; put it before that one, or leave it out"
+        ),
+        None => Ok(()),
+    }
+}
+
+/// The same for a whole CA, as an order would list it.
+pub fn check_mappings(ca: &ClientCa, view: &View) -> Result<()> {
+    let old = view.policy.client_cas.get(&Hash::of_bytes(&ca.der));
+    let (new, old) = (ca.uris.mappings(), old.map(|it| it.uris.mappings()));
+    (0..new.len()).try_for_each(|place| check_in_list(new, place, old, view.format))
 }

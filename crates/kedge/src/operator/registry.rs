@@ -203,7 +203,7 @@ impl Registry {
                     let mut memory = Memory::of(&self.folder, &self.trust)?;
                     memory.note_lineup(members.epoch, lineup.clone(), &members.roots);
                 }
-                Ok(members)
+                Ok(*members)
             }
             other => Err(unexpected(other)),
         }
@@ -236,7 +236,15 @@ impl Registry {
 
     /// An order that the profile's key signs alone, as a delegate can.
     pub fn own_order(&self, operator: &Operator, action: Action) -> Result<Endorsed<Order>> {
-        let order = Order::by_delegate(action, &self.members()?, Nonce::random(&mut rand::rng()));
+        Self::own_order_at(operator, action, &self.members()?)
+    }
+
+    pub fn own_order_at(
+        operator: &Operator,
+        action: Action,
+        members: &Members,
+    ) -> Result<Endorsed<Order>> {
+        let order = Order::by_delegate(action, members, Nonce::random(&mut rand::rng()));
         let (key, cluster) = (operator.key()?.signer(), operator.trust().cluster());
         Ok(Endorsed::unsigned(order, Vec::new()).signed_by(&key, &cluster))
     }

@@ -18,12 +18,14 @@ use kedge_server::{files, x509::certificate_pem};
 use serde_json::json;
 use zeroize::Zeroizing;
 
+use super::web::WebFile;
 use crate::{
     exit,
     report::{self, Report, timestamp},
 };
 
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
+const FETCH_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
 const SEED_PATIENCE: Duration = Duration::from_millis(400);
 /// The certificate that the last login gave, in PEM, from a program that keeps it in memory.
@@ -42,7 +44,7 @@ pub enum Command {
     /// Renew the profile's certificate, if it was issued with --renewable
     Renew,
     /// As a CA's keeper, replace its roots or its keys for tokens
-    Publish(Publish),
+    Publish(Box<Publish>),
 }
 
 #[derive(Args)]
@@ -50,7 +52,10 @@ pub struct Publish {
     /// The CA's name
     name: CaName,
     /// Its PEM or SPIFFE bundle, or its JSON Web Key Set
-    file: PathBuf,
+    #[arg(required_unless_present = "url")]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    web: WebFile,
     /// Go on, and publish the file whenever it changes
     #[arg(long)]
     follow: bool,
@@ -79,7 +84,7 @@ impl Command {
             }
             Self::Publish(publish) => {
                 publish
-                    .once(profile, &notary, &read_text(&publish.file)?)
+                    .once(profile, &notary, &publish.read().await?)
                     .await?
             }
         };
@@ -216,6 +221,13 @@ fn with_certificate(old: &str, certificate: &[u8]) -> Result<Zeroizing<String>> 
 }
 
 impl Publish {
+    async fn read(&self) -> Result<Zeroizing<String>> {
+        match &self.file {
+            Some(file) => Ok(read_text(file)?),
+            None => Ok(self.web.fetch().await?.into()),
+        }
+    }
+
     async fn once(&self, profile: &Profile, notary: &Notary, file: &str) -> Result<Report> {
         let keeper = match profile.resolved_login() {
             Some(login) => login.run(notary).await?.credential,
@@ -248,9 +260,10 @@ impl Publish {
             .transpose()?;
         loop {
             let mut step = async || -> Result<()> {
-                let text = Some(read_text(&self.file)?);
-                // One that is the same at two looks is not being written.
-                if std::mem::replace(&mut seen, text) == seen && seen != published {
+                let text = Some(self.read().await?);
+                // A file that is the same at two looks is not being written.
+                let is_whole = std::mem::replace(&mut seen, text) == seen || self.file.is_none();
+                if is_whole && seen != published {
                     let text = seen.as_deref().map_or("", String::as_str);
                     // One that fails may have applied.
                     published = None;
@@ -267,7 +280,11 @@ impl Publish {
                     report::one_line(&format!("{error:#}"))
                 );
             }
-            tokio::time::sleep(failure.map_or(FOLLOW_INTERVAL, |_| RETRY_PAUSE)).await;
+            let interval = self
+                .file
+                .as_ref()
+                .map_or(FETCH_INTERVAL, |_| FOLLOW_INTERVAL);
+            tokio::time::sleep(failure.map_or(interval, |_| RETRY_PAUSE)).await;
         }
     }
 }

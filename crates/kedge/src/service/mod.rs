@@ -13,6 +13,7 @@ pub mod present;
 mod rollback;
 mod secrets;
 pub mod together;
+mod web;
 mod write;
 
 use std::{io::Write as _, process::ExitCode};

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use kedge_core::{
+    custody::{Duty, Limits},
     ids::{AppName, Hash, PublicKey},
     policy::RoleName,
 };
@@ -26,6 +27,19 @@ pub struct Certify {
 }
 
 impl Certify {
+    /// The narrowest that allows it.
+    pub fn duty(&self) -> Duty {
+        // † A certificate that renews itself has no end.
+        if self.is_renewable {
+            return Duty::Certify(self.app.clone());
+        }
+        let limits = Limits {
+            role: self.role.clone(),
+            until_s: self.from_s.saturating_add(self.lifetime_s).try_into().ok(),
+        };
+        Duty::CertifyWithin(self.app.clone(), limits.into())
+    }
+
     /// How the admin log names its client.
     fn words_for(app: &AppName, instance: &str) -> String {
         format!("as instance {instance:?} of app {app} ")

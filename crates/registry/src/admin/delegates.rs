@@ -41,6 +41,9 @@ pub struct Members {
     /// Those that were dropped for their silence, and may come back.
     #[serde(with = "kedge_core::format::since_6")]
     pub dropped: Vec<NodeId>,
+    /// The caller's own, if one of them has limits.
+    #[serde(with = "kedge_core::format::since_7")]
+    pub duties: Vec<kedge_core::custody::Duty>,
 }
 
 /// What it takes to tell the present replicas from former ones.

@@ -59,7 +59,7 @@ impl Delegates {
     pub fn include(&self, key: &PublicKey, custody: &Custody) -> bool {
         match self {
             Self::None | Self::Issuer => false,
-            Self::With(duty) => custody.has(key, duty),
+            Self::With(duty) => custody.allows(key, duty),
             Self::Any => custody.delegates.contains_key(key),
         }
     }
@@ -155,7 +155,7 @@ impl Action {
                 ..USUAL.from(When::Always)
             },
             Self::RemoveAsIssuer(..) => USUAL.or(Delegates::Issuer),
-            Self::Certify(it) => USUAL.or(Delegates::With(Duty::Certify(it.app.clone()))),
+            Self::Certify(it) => USUAL.or(Delegates::With(it.duty())),
             Self::Custody(change) => of_custody(change),
         }
     }

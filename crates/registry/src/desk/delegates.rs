@@ -84,7 +84,7 @@ impl Registry {
         sealed.map_err(|_| format!("{key} is not a public key: copy it again"))
     }
 
-    pub(super) fn members(&self) -> Members {
+    pub(super) fn members(&self, caller: &PublicKey) -> Members {
         let status = self.status_as(true);
         let (view, stamp) = (&status.view, &status.stamp);
         let nodes = view.slots.values().zip(&status.nodes);
@@ -101,7 +101,11 @@ impl Registry {
             .filter(|it| it.incarnation.is_none())
             .filter(|it| !view.policy.banned_platforms.contains(&it.node));
         let dropped = self.state().awaited_trails();
+        let duties = view.policy.custody.delegates.get(caller);
+        // Those with limits sort last.
+        let duties = duties.filter(|all| all.last().is_some_and(|it| it.limits().is_some()));
         Members {
+            duties: duties.into_iter().flatten().cloned().collect(),
             dropped: dropped.collect(),
             absent: absent.map(|it| it.node).collect(),
             format: view.format,

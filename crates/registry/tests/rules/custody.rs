@@ -271,6 +271,53 @@ fn a_certifier_cannot_name_another() {
 }
 
 #[test]
+fn a_limited_duty_certifies_only_its_role_and_nothing_that_outlasts_it() {
+    let mut world = World::serving(3);
+    world.must(create(&["a", "b"]));
+    let limits = kedge_core::custody::Limits {
+        role: "oncall".parse().ok(),
+        until_s: Some(1000),
+    };
+    let (job, duty) = (
+        key("job", 0),
+        Duty::CertifyWithin("a".parse().unwrap(), limits.into()),
+    );
+    let grant = Action::Custody(CustodyChange::Grant(job.public(), [duty].into()));
+    assert_eq!(grant.format(), kedge_core::format::Format::V7);
+    world.must(grant.clone());
+    let changes: [fn(&mut Certify); 8] = [
+        |_| {},
+        |it| it.role = None,
+        |it| it.role = "root".parse().ok(),
+        |it| it.app = "b".parse().unwrap(),
+        |it| it.lifetime_s += 1,
+        |it| it.lifetime_s += 1 << 32,
+        |it| it.from_s += 1,
+        |it| it.is_renewable = true,
+    ];
+    for (number, change) in changes.iter().enumerate() {
+        let mut order = Certify {
+            app: "a".parse().unwrap(),
+            instance: "i".into(),
+            may_write: false,
+            role: "oncall".parse().ok(),
+            from_s: 900,
+            lifetime_s: 100,
+            is_renewable: false,
+            certifier: job.public(),
+            key: Vec::new(),
+        };
+        change(&mut order);
+        let order = world.draft(Action::Certify(order));
+        let order = world.keys.sign(order, std::slice::from_ref(&job));
+        let is_certified = matches!(world.submit(&order, 5), Answer::MayCertify(..));
+        assert_eq!(is_certified, number == 0, "{number}");
+    }
+    world.must(Action::Custody(CustodyChange::Disown(job.public())));
+    world.must_refuse(grant, "was dismissed");
+}
+
+#[test]
 fn a_replica_that_has_lost_its_slot_makes_no_root() {
     let mut world = World::with_replicas(3);
     // Only the leader is sure to apply the order that shuts it out.

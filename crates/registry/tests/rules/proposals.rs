@@ -243,6 +243,7 @@ fn add_issuer(name: &str, key: u8) -> Action {
         tokens: Some(tokens),
     };
     let mapping = UriMapping {
+        is_choice: false,
         pattern,
         app: Some(pay()),
         may_write: false,
@@ -413,7 +414,7 @@ fn two_waiting_issuers_with_one_url_both_pass_and_are_one_unless_the_admins_part
         world.run(500);
         let policy = &world.view().policy;
         let west = policy.ca_named(&"west".parse().unwrap()).unwrap().0;
-        let verdict = policy.check_other_names(&west, |_| Some("thief".into()));
+        let verdict = policy.check_other_names(&west, &[], |_| Ok(vec!["thief".into()]));
         assert_eq!(verdict.is_ok(), is_separate);
     }
 }

@@ -17,6 +17,7 @@ pub(super) struct Login {
     pub anchor: ClientId,
     /// The longest that its issuer allows.
     pub lifetime: Duration,
+    pub is_app_named: bool,
 }
 
 impl Login {
@@ -35,14 +36,43 @@ impl Login {
         };
         let (hash, ca) = view.policy.ca_named(name).ok_or_else(unknown)?;
         let (named, terms) = (ca.named.as_ref().zip(ca.tokens())).ok_or_else(unknown)?;
-        let (uri, anchor, claims) = tokens::verify(token, named, terms, time_ms).map_err(forbid)?;
-        let parsed = ClientUri::parse(&uri).map_err(forbid)?;
+        let (uris, anchor, claims) =
+            tokens::verify(token, named, terms, time_ms).map_err(forbid)?;
+        let mut callers = Vec::new();
+        for uri in &uris {
+            let uri = ClientUri::parse(uri).map_err(forbid)?;
+            let place = ca.uris.mappings().deciding(uri.name, app);
+            callers.extend(place.zip(Caller::naming(app, hash, ca, uri)));
+        }
+        // Of a list's elements, that with the earliest mapping decides, among those that give a real app or the named one.
+        let first = callers.into_iter().min_by_key(|(place, it)| {
+            let is_meant = app.map_or_else(
+                || view.policy.apps.contains_key(&it.app),
+                |app| *app == it.app,
+            );
+            (!is_meant, *place)
+        });
         let unmapped = || {
-            forbid(format!(
-                "no mapping of issuer {name} matches {uri}; an admin can run `kedge ca add-issuer`"
-            ))
+            let (uri, more) = (
+                &uris[0],
+                if uris.len() > 1 {
+                    " or the token's other names"
+                } else {
+                    ""
+                },
+            );
+            let choices = uris
+                .iter()
+                .any(|it| ca.uris.mappings().choices(it).next().is_some());
+            forbid(match choices {
+                true => format!("{uri} must name an app that a mapping of issuer {name} gives it"),
+                false => format!(
+                    "no mapping of issuer {name} matches {uri}{more}; an admin can run `kedge ca add-issuer`"
+                ),
+            })
         };
-        let mut caller = Caller::of(hash, ca, parsed).ok_or_else(unmapped)?;
+        let (_, mut caller) = first.ok_or_else(unmapped)?;
+        let uri = caller.instance.clone();
         // † It would read another app's secrets under the names of its own.
         if let Some(meant) = app.filter(|it| **it != caller.app) {
             let given = &caller.app;
@@ -53,12 +83,14 @@ impl Login {
         (caller.chain.anchor, caller.secret) = (Some(anchor), secret);
         // † Whoever is revoked, or has keys from another master secret, gets no certificate.
         view.authorize(&caller, time_ms)?;
-        // Another listing may name its clients by claims that only the token has.
-        (view.policy).check_other_names(&hash, |claim| tokens::segment_of(&claims, claim).ok())?;
+        // † A revoked client must not come back by another element of a list, or by claims that only another listing uses.
+        (view.policy)
+            .check_other_names(&hash, &uris, |claim| tokens::segments_of(&claims, claim))?;
         Ok(Self {
             caller,
             uri,
             anchor,
+            is_app_named: app.is_some(),
             lifetime: Duration::from_secs(terms.lifetime_seconds.into()),
         })
     }

@@ -154,10 +154,11 @@ impl Notary {
                 token,
                 key,
                 secret,
+                app,
             } => {
                 let token = zeroize::Zeroizing::new(token);
                 log_in(
-                    Login::judge(&issuer, &token, None, secret, facts)?,
+                    Login::judge(&issuer, &token, app.as_ref(), secret, facts)?,
                     &key,
                     facts.view,
                 )?
@@ -242,6 +243,7 @@ fn log_in(login: Login, key: &[u8], view: &View) -> Result<(Online, Caller), Err
         certifier: None,
         lifetime: login.lifetime,
         has_leeway: false,
+        is_app_named: login.is_app_named,
     };
     Ok((online, login.caller))
 }
@@ -276,6 +278,7 @@ fn renewal(caller: &Caller, certificate: &[u8], view: &View) -> Result<Online, E
         certifier: old.certifier,
         lifetime: old.grant.lifetime,
         has_leeway: true,
+        is_app_named: false,
     })
 }
 

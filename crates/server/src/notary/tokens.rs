@@ -6,8 +6,8 @@ use jsonwebtoken::{
     jwk::{AlgorithmParameters, Jwk},
 };
 use kedge_core::{
-    login::MAX_TOKEN_BYTES,
-    policy::{ClientId, Named, Tokens, uri_prefix},
+    login::{MAX_TOKEN_BYTES, NO_LISTED_KEY},
+    policy::{ClientId, Named, Tokens},
 };
 use serde_json::{Map, Value};
 
@@ -23,13 +23,13 @@ pub const KUBERNETES_CLAIMS: [&str; 3] = [
 /// Cluster time trails by a second or so, and a token may be used as soon as it is issued.
 const EARLY_USE_SECONDS: f64 = 60.0;
 
-/// Returns the URI, the id of the key that signed the token, and its claims. An error quotes nothing of it.
+/// Returns the URIs, the id of the key that signed the token, and its claims. An error quotes nothing of it.
 pub fn verify(
     token: &str,
     issuer: &Named,
     terms: &Tokens,
     time_ms: u64,
-) -> Result<(String, ClientId, Value), String> {
+) -> Result<(Vec<String>, ClientId, Value), String> {
     if token.len() > MAX_TOKEN_BYTES {
         return Err("a token is at most 16 KiB".into());
     }
@@ -48,20 +48,25 @@ pub fn verify(
     if !claims.get("nbf").is_none_or(has_begun) {
         return Err("the token is not yet valid; an admin can run `kedge time show`".into());
     }
-    let mut uri = uri_prefix(&issuer.name);
-    for name in &terms.claims {
-        uri.push('/');
-        uri += &segment_of(&claims, name)?;
-    }
-    Ok((uri, key, claims))
+    let uris = terms.uris(&issuer.name, |name| segments_of(&claims, name))?;
+    Ok((uris, key, claims))
 }
 
-/// A claim as a URI has it.
-pub(super) fn segment_of(claims: &Value, name: &str) -> Result<String, String> {
+/// A claim's values as a URI has them. There is at least one.
+pub(super) fn segments_of(claims: &Value, name: &str) -> Result<Vec<String>, String> {
     let claim = match name.starts_with('/') {
         true => claims.pointer(name),
         false => claims.get(name),
     };
+    match claim {
+        Some(Value::Array(list)) if !list.is_empty() => {
+            list.iter().map(|it| segment_of(Some(it), name)).collect()
+        }
+        claim => Ok(vec![segment_of(claim, name)?]),
+    }
+}
+
+fn segment_of(claim: Option<&Value>, name: &str) -> Result<String, String> {
     let text = match claim {
         Some(Value::String(text)) if !text.is_empty() => text.clone(),
         // It has been rounded, so it may stand for several clients.
@@ -99,7 +104,7 @@ fn signed_claims(token: &str, issuer: &Named) -> Result<(Value, ClientId), Strin
     match issuer.anchors.iter().find(|it| has_signed(it.1)) {
         Some((&id, _)) => Ok((claims.into(), id)),
         None => Err(format!(
-            "no listed key of issuer {} signed the token; if its keys have changed, they must be listed again",
+            "{NO_LISTED_KEY} of issuer {} signed the token; if its keys have changed, they must be listed again",
             issuer.name
         )),
     }

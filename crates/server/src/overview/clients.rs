@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kedge_core::{
     ids::{AppName, NodeId},
-    status::{Served, Waits},
+    status::{RefusedLogins, Served, Waits},
 };
 use kedge_registry::admin::Status;
 use serde::Serialize;
@@ -25,6 +25,8 @@ const STALLING_SYNC_MS: u64 = 500;
 const SLOW_CONFIRM_MS: u64 = 200;
 const HEAVY_PERCENT: u8 = 40;
 const HALTED_PERCENT: u8 = 10;
+/// In a minute. Fewer may be somebody's trial with the wrong token.
+const MIN_UNSIGNED_LOGINS: u64 = 3;
 
 /// The sum of the nodes' last few seconds.
 #[derive(Debug, Default, Serialize)]
@@ -51,6 +53,8 @@ pub struct Clients {
     /// Those that are past their capacity, each with the share of sessions that it ignores.
     #[serde(skip)]
     ignoring: Vec<(NodeId, u8)>,
+    #[serde(skip)]
+    logins: RefusedLogins,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, strum::IntoStaticStr)]
@@ -109,7 +113,13 @@ impl Clients {
             );
             finding(Health::Degraded, problem, "add key nodes or cores")
         });
-        [halted, ignoring, self.lateness().or(disks), shed]
+        let logins = (self.logins.unsigned >= MIN_UNSIGNED_LOGINS).then(|| {
+            let count = self.logins.unsigned;
+            let problem = format!("{count} logins in the last minute had a token that no listed key has signed");
+            let remedy = "if their issuer has a new key, run `kedge ca add-issuer` again, or have a keeper follow its keys";
+            finding(Health::Degraded, problem, remedy)
+        });
+        [halted, ignoring, self.lateness().or(disks), shed, logins]
             .into_iter()
             .flatten()
     }
@@ -127,7 +137,18 @@ impl Clients {
                 "have it slow down, raise its limits with `kedge app rates`, or add key nodes";
             finding(Health::Safe, problem, remedy)
         });
-        heavy.into_iter().chain(refused)
+        let RefusedLogins { count, why, .. } = &self.logins;
+        let logins = (*count > 0).then(|| {
+            let problem = format!(
+                "logins or renewals refused in the last minute: {count}, such as with {why:?}"
+            );
+            finding(
+                Health::Safe,
+                problem,
+                "`kedge audit export` has each one's address and reason",
+            )
+        });
+        heavy.into_iter().chain(refused).chain(logins)
     }
 
     fn sum(seen: &[Seen]) -> Self {
@@ -150,6 +171,7 @@ impl Clients {
                 sum.late[kind] = sum.late[kind].saturating_add(late);
             }
             sum.handshakes_shed = sum.handshakes_shed.saturating_add(served.handshakes_shed);
+            sum.logins.add(&served.logins);
             if let Some((app, count)) = &served.most_refused {
                 let total = refused.entry(app.clone()).or_default();
                 *total = total.saturating_add(*count);

@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use crate::{
-    ids::Hash,
+    ids::{AppName, Hash},
     policy::{
         ClientCa, Mappings, Moment, Policy, PolicyChange, Standing, Subject, UriMapping, UriScheme,
     },
@@ -70,6 +70,11 @@ impl Policy {
 }
 
 fn common(own: &Mappings, theirs: &Mappings) -> Mappings {
+    // Each app that a login can name has a first match of its own. What both lists begin with is safe for all.
+    if own.has_choices() || theirs.has_choices() {
+        let same = own.iter().zip(theirs.iter()).take_while(|(a, b)| a == b);
+        return same.map(|it| it.0.clone()).collect();
+    }
     let both = Mappings::from_iter(own.iter().chain(theirs.iter()).cloned());
     let (mut kept, mut patterns) = (Vec::new(), BTreeSet::new());
     // A wide mapping may be fit only after the other list's exceptions to it.
@@ -102,24 +107,25 @@ impl UriMapping {
 
     /// To a client that matches both.
     fn gives_no_more_than(&self, other: &Self) -> bool {
-        let (own, theirs) = (self.app_segment(), other.app_segment());
-        let has_app = |one: &Self, at| {
-            one.app
-                .as_ref()
-                .is_some_and(|app| one.pattern.split('/').nth(at) == Some(app.as_str()))
+        let is_same = |name: fn(&Self) -> &Option<AppName>, segment: fn(&Self) -> Option<usize>| {
+            let spells = |one: &Self, at| {
+                (name(one).as_ref())
+                    .is_some_and(|it| one.pattern.split('/').nth(at) == Some(it.as_str()))
+            };
+            match (segment(self), segment(other)) {
+                (None, None) => name(self) == name(other),
+                (None, Some(at)) => spells(self, at),
+                (Some(at), None) => spells(other, at),
+                (own, theirs) => own == theirs,
+            }
         };
-        let is_same_app = match (own, theirs) {
-            (None, None) => self.app == other.app,
-            (None, Some(at)) => has_app(self, at),
-            (Some(at), None) => has_app(other, at),
-            (Some(_), Some(_)) => own == theirs,
-        };
-        is_same_app
-            && match (&self.role, &other.role) {
-                (Some(_), Some(_)) => self.role == other.role,
-                (None, Some(_)) => false,
-                (Some(_), None) => other.may_write,
-                (None, None) => other.may_write || !self.may_write,
+        let has_role = |it: &Self| it.role.is_some() || it.role_segment().is_some();
+        is_same(|it| &it.app, Self::app_segment)
+            && match (has_role(self), has_role(other)) {
+                (true, true) => is_same(|it| &it.role, Self::role_segment),
+                (false, true) => false,
+                (true, false) => other.may_write,
+                (false, false) => other.may_write || !self.may_write,
             }
     }
 }
@@ -170,6 +176,7 @@ mod tests {
     fn mapping(pattern: &str, app: &str, access: &str) -> UriMapping {
         let access: Access = access.parse().unwrap();
         UriMapping {
+            is_choice: false,
             pattern: format!("x://{pattern}"),
             app: app.parse().ok(),
             may_write: access == Access::Write,
@@ -207,6 +214,8 @@ mod tests {
         ] {
             all.extend(["read", "write", "role=r"].map(|it| mapping(pattern, app, it)));
         }
+        all.extend([("*/{role}", "a"), ("{app}/{role}", "")].map(|it| mapping(it.0, it.1, "read")));
+        all.push(mapping("a/b", "a", "role=b"));
         let lists = Vec::from_iter(all.iter().flat_map(|one| {
             all.iter()
                 .map(|it| Mappings::from(vec![one.clone(), it.clone()]))

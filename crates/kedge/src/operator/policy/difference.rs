@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use kedge_core::{
     clock::{parse_seconds, spell_seconds},
     ids::AppName,
-    policy::{App, Grant, LeastWait, Mappings, Policy, Quota, Rates, Right, Role, UriScheme},
+    policy::{App, Grant, LeastWait, Mappings, Quota, Rates, Right, Role, UriScheme},
     revise::{KEPT_BY_PUT, MAX_KEPT},
     view::View,
 };
@@ -20,7 +20,7 @@ use crate::{
     exit,
     operator::{
         ca,
-        naming::parse_mapping,
+        naming::{check_in_list, parse_mapping},
         roles::{parse_name_prefix, parse_prefix},
     },
     report::{Report, count, examples, one_line},
@@ -34,6 +34,8 @@ pub struct Difference {
     places: Vec<usize>,
     takes_away: Vec<String>,
     left_out: Vec<String>,
+    /// Those that a team's file leaves out.
+    other_mappings: Vec<String>,
     /// Those of the file's apps.
     revoked: Vec<String>,
 }
@@ -56,9 +58,6 @@ impl Difference {
             difference.compare_prefixes(name, entry, now)?;
             difference.compare_leases(name, entry, now)?;
         }
-        for (id, entry) in &file.cas {
-            difference.compare_mappings(id, entry, policy)?;
-        }
         let listed = BTreeSet::from_iter(file.apps.keys().map(Spanned::get_ref));
         for (name, app) in policy.apps.iter() {
             match (listed.contains(name), app.revoked) {
@@ -66,6 +65,10 @@ impl Difference {
                 (false, false) => difference.left_out.push(name.to_string()),
                 _ => {}
             }
+        }
+        let team = Some(&listed).filter(|it| !it.is_empty() && !difference.left_out.is_empty());
+        for (id, entry) in &file.cas {
+            difference.compare_mappings(id, entry, team, view)?;
         }
         difference.judge(view)?;
         Ok(difference)
@@ -99,6 +102,11 @@ impl Difference {
                 examples,
             ),
             section(
+                "These mappings are not the file's own, and stay as they are:",
+                &self.other_mappings,
+                examples,
+            ),
+            section(
                 "These apps are revoked, and stay so:",
                 &self.revoked,
                 examples,
@@ -108,6 +116,7 @@ impl Difference {
         let json = json!({
             "changes": changes, "takes_away": self.takes_away,
             "left_out": self.left_out, "revoked": self.revoked,
+            "other_mappings": self.other_mappings,
         });
         let text = sections.concat();
         Report { text, json, exit }
@@ -245,12 +254,15 @@ impl Difference {
         Ok(())
     }
 
+    /// `team` has the file's apps, if those are some but not all.
     fn compare_mappings(
         &mut self,
         id: &Spanned<String>,
         entry: &CaEntry,
-        policy: &Policy,
+        team: Option<&BTreeSet<&AppName>>,
+        view: &View,
     ) -> Result<(), Mistake> {
+        let policy = &view.policy;
         let find = |cas| {
             ca::find(cas, id.get_ref())
                 .ok()
@@ -273,7 +285,19 @@ impl Difference {
             }
             anyhow::Ok(mapping)
         })?;
-        let mappings = Mappings::from(mappings);
+        let (own, old) = (Mappings::from(mappings), now.uris.mappings());
+        let mappings = match team {
+            Some(apps) => self.among_other_teams(&own, entry, apps, old)?,
+            None => own.clone(),
+        };
+        for (place, mapping) in mappings.iter().enumerate() {
+            check_in_list(&mappings, place, Some(old), view.format).map_err(|why| {
+                match own.position(mapping) {
+                    Some(index) => Mistake::new(&entry.mappings[index], why),
+                    None => Mistake::new(id, why),
+                }
+            })?;
+        }
         if mappings.is_empty() {
             return Err(Mistake::new(
                 id,
@@ -283,6 +307,39 @@ impl Difference {
             self.add(id, Setting::Mappings(hash, mappings));
         }
         Ok(())
+    }
+
+    fn among_other_teams(
+        &mut self,
+        own: &Mappings,
+        entry: &CaEntry,
+        apps: &BTreeSet<&AppName>,
+        old: &Mappings,
+    ) -> Result<Mappings, Mistake> {
+        let mistake = |index: usize, why| Mistake::new(&entry.mappings[index], why);
+        for (index, mapping) in own.iter().enumerate().filter(|it| !old.contains(it.1)) {
+            if let Some(app) = mapping.app.as_ref().filter(|it| !apps.contains(it)) {
+                return Err(mistake(
+                    index,
+                    format!(
+                        "a file changes only its own apps' mappings, and it has no [apps.{app}]"
+                    ),
+                ));
+            }
+        }
+        let places = Vec::from_iter(
+            (0..own.len()).filter(|at| own[*at].app.as_ref().is_none_or(|it| apps.contains(it))),
+        );
+        let mine = Mappings::from_iter(places.iter().map(|at| own[*at].clone()));
+        let all = old.with_team(apps, &mine).map_err(|(index, theirs)| {
+            mistake(
+                places[index],
+                format!("it would take clients from {theirs}, which is not this file's"),
+            )
+        })?;
+        self.other_mappings
+            .extend(all.without(own).iter().map(ToString::to_string));
+        Ok(all)
     }
 }
 

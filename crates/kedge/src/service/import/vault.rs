@@ -3,7 +3,6 @@
 use std::{
     cell::{Cell, RefCell},
     env,
-    net::IpAddr,
     time::{Duration, SystemTime},
 };
 
@@ -12,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::{Code, Error, files};
 use kedge_import::vault_history::{Config, Secret};
 use reqwest::{
-    Certificate, Response, StatusCode, Url,
+    Response, StatusCode, Url,
     header::{HeaderMap, HeaderValue, RETRY_AFTER},
     redirect,
 };
@@ -20,7 +19,10 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, value::RawValue};
 
 use super::{Entry, invalid};
-use crate::report::{examples, progress_bar};
+use crate::{
+    report::{examples, progress_bar},
+    service::web::{is_loopback, roots_in},
+};
 
 /// Gentle on a Vault that is still in service.
 const REQUESTS_AT_ONCE: usize = 32;
@@ -302,10 +304,7 @@ impl Vault {
             http = http.no_proxy();
         }
         if let Some(file) = setting("VAULT_CACERT") {
-            let pem = files::read_text(file.as_ref()).context("cannot use VAULT_CACERT")?;
-            http = http.tls_certs_only(Certificate::from_pem_bundle(
-                files::tidy_pem(&pem).as_bytes(),
-            )?);
+            http = http.tls_certs_only(roots_in(file.as_ref()).context("cannot use VAULT_CACERT")?);
         }
         let http = http.build()?;
         Ok(Self {
@@ -438,9 +437,4 @@ fn retry_after(headers: &HeaderMap) -> Option<Duration> {
             .ok()
     };
     text.parse().ok().map(Duration::from_secs).or_else(until)
-}
-
-fn is_loopback(url: &Url) -> bool {
-    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }

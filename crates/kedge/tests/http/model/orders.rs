@@ -69,7 +69,10 @@ impl Order {
                     app: dice.one_in(4).then(|| dice.pick(&APPS)),
                     access: dice.pick(&[Access::Read, Access::Write, Access::Write, Access::Role]),
                 };
-                Self::AddCa(dice.pick(&CAS), dice.several(2, mapping))
+                let (ca, mut mappings) = (dice.pick(&CAS), dice.several(2, mapping));
+                // One that could never match would be refused.
+                mappings.dedup_by(|later, first| ["*", later.service].contains(&first.service));
+                Self::AddCa(ca, mappings)
             }
             12..=14 => Self::Revoke(Subject::draw(dice, people)),
             _ => {

@@ -1,7 +1,7 @@
 //! Orders that let clients in: a CA to trust, and a certificate from the registry.
 
 use kedge_core::{
-    custody::{CustodyChange, Duty},
+    custody::CustodyChange,
     format::Format,
     ids::Hash,
     policy::{
@@ -185,16 +185,15 @@ impl Planner<'_> {
     }
 
     /// It changes nothing. Its record is what lets a replica sign the certificate.
-    pub(super) fn certify(&self, Certify { app, certifier, .. }: &Certify) -> Planned {
-        let policy = self.policy;
+    pub(super) fn certify(&self, order: &Certify) -> Planned {
+        let (policy, Certify { app, certifier, .. }) = (self.policy, order);
         unfit_unless(
             self.view.secret.is_anchored(),
             "a certificate must name the master secret, and there is none yet: start the key nodes",
         )?;
         // † Or a certifier could name one who outlasts it.
-        let may_name = |key| {
-            policy.admins.keys.contains(key) || policy.custody.has(key, &Duty::Certify(app.clone()))
-        };
+        let may_name =
+            |key| policy.admins.keys.contains(key) || policy.custody.allows(key, &order.duty());
         require(
             self.signed.signers.contains(certifier) && may_name(certifier),
             "its certifier must sign it",
@@ -254,6 +253,7 @@ mod tests {
     fn list() -> impl Strategy<Value = Vec<UriMapping>> {
         let segments = vec(select(&["a", "b", "*", "{app}"][..]), 2);
         let mapping = (segments, any::<bool>()).prop_map(|(segments, may_write)| UriMapping {
+            is_choice: false,
             pattern: segments.join("/"),
             app: None,
             may_write,

@@ -96,10 +96,8 @@ impl Planner<'_> {
         {
             self.rests_on((now, ends), self.plan.outlook.changes);
         }
-        for duty in duties {
-            if let Duty::Certify(app) = duty {
-                self.app(app)?;
-            }
+        for app in duties.iter().filter_map(Duty::app) {
+            self.app(app)?;
         }
         let dismissed = &self.policy.custody.dismissed;
         require(
@@ -108,6 +106,12 @@ impl Planner<'_> {
                 || dismissed.contains(key)
                 || self.view.format < Format::V7,
             "200,000 keys have or have had a duty, which is the most: give this one to one of them",
+        )?;
+        // Its new certificates could not be told from those that its dismissal has ended.
+        require(
+            !self.policy.custody.dismissed.contains(key)
+                || duties.iter().all(|it| it.limits().is_none()),
+            "this key was dismissed: give a limited duty to a new one, from `kedge delegate new`",
         )?;
         let given: usize = delegates.values().map(|it| it.len()).sum();
         require(

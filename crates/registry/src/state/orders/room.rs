@@ -81,6 +81,7 @@ mod tests {
             pattern: format!("x://{it:0bytes$}/{{app}}"),
             app: None,
             may_write: false,
+            is_choice: false,
             role: None,
         };
         let uris = UriScheme::Mapped((0..count).map(mapping).collect());
