@@ -918,6 +918,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A ballast with holes was trusted](bugs/a-hollow-ballast-was-trusted.md)
 - [A disk without inodes stopped reads, with no warning](bugs/no-inodes-stopped-reads.md)
 - [A client that reached only a balancer stalled at each planned stop](bugs/a-client-behind-a-balancer-stalled.md)
+- [An ended token worked again after a rollback](bugs/an-ended-token-came-back.md)
 - [Three gaps at Vault's port](bugs/three-gaps-at-vaults-port.md)
 - [Only a pong ended a refusal](bugs/only-a-pong-ended-a-refusal.md)
 - [Where the time goes at full size](where-the-time-goes.md)

@@ -40,7 +40,7 @@ External Secrets' source shows that it logs in, reads, looks its token up and re
 
 - They are kept by the minute in which they expire, so a change copies and hashes one minute, and a lapse drops whole ones. At most 4,096 a minute and 1,024 an app: under 1 MiB at the usual 15 minutes, and 4 MiB at an hour.
 - The leader gathers them for 250 ms, so callers can make at most four epochs a second. A node saves a view that differs only in them once in 10 s.
-- The answer waits until the view has it. Answering at the commit and folding it in later would be quicker, but then a host's timer would decide when it bites.
+- The answer waits until the view has it, and [most nodes' disks show that](bugs/an-ended-token-came-back.md). Answering at the commit and folding it in later would be quicker, but then a host's timer would decide when it bites.
 - No recovery has to merge them. A token names its *series*: a hash of the port's last opening, the era and the corrections of the time. A recovery, a `time set` and a closing thus end every token, and clients log in again. That also stops a token from lasting for days because it was issued while the clocks were ahead.
 - A cold start keeps the series. Programs that log in again only by the clock would otherwise be locked out for 15 minutes after a power cut.
 - The closed port is a `Subject` with a standing, like a revoked CA. So recoveries and restores keep a closing by the rules that they have.

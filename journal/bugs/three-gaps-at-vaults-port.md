@@ -12,9 +12,4 @@ Answering 503 would need each reader to tell this error from others. Instead a s
 It kept a later closing of the port, but not its narrower terms. It now keeps the shorter lifetime and the mounts that both have, and lists what it left out. A mount whose folder has changed is left out whole, and `vault open` sets it again.
 
 ## `revoke-self` is answered from memory
-This one is open. The answer waits for the registry's quorum, but for no key node's disk. If all replicas go back in a power cut right after it, the token works again: 7 times of 8, and never with the cut 0.5 s later.
-
-| Option | Why not yet |
-|---|---|
-| Save the view before the answer, as for an order | Four whole views a second at each node, and External Secrets ends a token at every refresh |
-| Wait for a marked block of that epoch | The likely mend. But empty blocks are not marked, and with full disks no answer would come |
+It has [a page of its own](an-ended-token-came-back.md).

@@ -144,6 +144,11 @@ impl View {
         self.policy.vault.as_ref().filter(|_| !is_closed)
     }
 
+    /// A new series ends a token too, since none comes back.
+    pub fn has_ended(&self, token: &Ending) -> bool {
+        self.ended_tokens.has(token) || self.token_series() != Some(token.series)
+    }
+
     /// That of the tokens which count now.
     pub fn token_series(&self) -> Option<Series> {
         self.vault_terms()?;

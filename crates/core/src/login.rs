@@ -76,6 +76,8 @@ pub enum Petition {
     },
     /// Likewise. The node repeats it until the view shows that this token has ended.
     LogOut(TokenText),
+    /// Likewise, once the node's view has that end, at this epoch. It asks whether a rollback of the registry could still hide it.
+    IsEndKept(crate::ended::Ending, u64),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -92,6 +94,7 @@ pub enum Ruling {
     LoggedIn(Result<TokenText, Error>, Option<Minute>),
     /// The token is on its way to the leader.
     LoggingOut,
+    EndKept(bool),
 }
 
 /// The protocols of the [hello](crate::hello) that a handshake with the new certificate would have had.

@@ -194,6 +194,9 @@ pub struct Report {
     /// A few of the apps that have a named key whose rotation is overdue.
     #[serde(with = "crate::format::since_6")]
     pub overdue: Vec<crate::ids::AppId>,
+    /// The floor of the last block that its disk marks as anchored. It objects to a registry that lacks this epoch.
+    #[serde(with = "crate::format::since_7")]
+    pub marked_epoch: u64,
 }
 
 /// Who has left a node's pings unanswered for some seconds.

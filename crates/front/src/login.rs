@@ -29,7 +29,11 @@ pub async fn serve(
 ) -> io::Result<Option<Staying>> {
     for _ in 0..2 {
         let petition: Petition = wire::decode(&read(stream).await?).map_err(io::Error::other)?;
-        if matches!(petition, Petition::LogIn { .. } | Petition::LogOut(_)) {
+        let is_a_clients = matches!(
+            petition,
+            Petition::Key | Petition::KeyOf(_) | Petition::Sealed { .. }
+        );
+        if !is_a_clients {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let is_last = matches!(petition, Petition::Sealed { .. });

@@ -4,7 +4,8 @@ use kedge_core::{
     clock::Span,
     ended::Ending,
     ids::IncarnationId,
-    login::{Petition, Publication},
+    login::{Petition, Publication, Ruling},
+    session::ToNode,
 };
 
 use crate::{
@@ -19,13 +20,14 @@ impl Registry {
         match *petition {
             Petition::Key | Petition::KeyOf(_) => self.hold_hearing(from, id, *petition, 0, None),
             // Without a round, a replica that is behind would let a revoked client log in.
-            Petition::Sealed { .. } | Petition::LogIn { .. } | Petition::LogOut(_) => {
-                self.rounds.push(Question {
-                    from,
-                    is_stranger: false,
-                    ask: Ask::Petition(id, petition),
-                })
-            }
+            Petition::Sealed { .. }
+            | Petition::LogIn { .. }
+            | Petition::LogOut(_)
+            | Petition::IsEndKept(..) => self.rounds.push(Question {
+                from,
+                is_stranger: false,
+                ask: Ask::Petition(id, petition),
+            }),
         }
     }
 
@@ -37,6 +39,11 @@ impl Registry {
         time_ms: u64,
         now: Option<Span>,
     ) {
+        if let Petition::IsEndKept(token, epoch) = &petition {
+            let ruling = Ruling::EndKept(self.is_end_kept(token, *epoch));
+            let answer = ToNode::Ruling(id, ruling.into());
+            return self.outputs.push_back(Output::ToNode(from, answer));
+        }
         let view = self.state().view.clone();
         let hearing = Hearing {
             from,
@@ -48,6 +55,14 @@ impl Registry {
             awaits_witnesses: !self.is_witnessed(self.state().action_count()),
         };
         self.outputs.push_back(Output::Hear(Box::new(hearing)));
+    }
+
+    /// No node needs the list itself: a rollback that is noticed needs a recovery, and that ends every token.
+    fn is_end_kept(&self, token: &Ending, epoch: u64) -> bool {
+        // † A mark tells of a rollback as a saved view does, and a roll call hears one of any majority.
+        let is_noted = self.have_most_noted(epoch, |it| it.saved_epoch.max(it.marked_epoch));
+        // † After a rollback, the epochs are higher than that of an end which is lost.
+        is_noted && self.state().view.has_ended(token)
     }
 
     /// Its keeper repeats it until it shows in the view.

@@ -4,6 +4,7 @@ use kedge_core::{
     bearer::{Bearer, TokenText},
     crypto,
     ended::Endings,
+    login::{Petition, Ruling},
     mounts::Mounts,
     policy::{ClientId, Moment, Named, Standing, Subject, Tokens, UriMapping, VaultTerms},
     view::Change,
@@ -165,29 +166,37 @@ fn a_body_whose_confirm_fails_gets_no_answer() {
     assert_eq!(answer(&mut stream), "");
 }
 
-/// If the replicas' disks go back now, nothing shows that they have. No block follows here, and no view is saved.
 #[test]
-#[should_panic(expected = "only its memory has the end")]
-fn known_issue_a_token_is_said_to_have_ended_before_a_nodes_disk_shows_it() {
-    let mut port = opened();
-    let bearer = bearer(&port);
-    let token = signed(&bearer, 2);
-    let mut stream = connected(&mut port, &token);
-    send(
-        &mut stream,
-        "POST /v1/auth/token/revoke-self",
-        token.expose(),
-    );
-    let id = loop {
-        match port.next_request() {
-            Request::Petition(id, _) => break id,
-            confirm => port.grant(confirm),
+fn a_token_is_said_to_have_ended_only_once_most_nodes_disks_show_it() {
+    for (is_kept, status) in [(false, "504"), (true, "204")] {
+        let mut port = opened();
+        let bearer = bearer(&port);
+        let token = signed(&bearer, 2);
+        let mut stream = connected(&mut port, &token);
+        send(
+            &mut stream,
+            "POST /v1/auth/token/revoke-self",
+            token.expose(),
+        );
+        let next_petition = |port: &mut Port| loop {
+            match port.next_request() {
+                Request::Petition(id, petition) => break (id, *petition),
+                confirm => port.grant(confirm),
+            }
+        };
+        let (id, _) = next_petition(&mut port);
+        port.script.change(ending(&bearer));
+        port.front.ruled(id, Ruling::LoggingOut);
+        for ruling in [false].into_iter().chain(is_kept.then_some(true)) {
+            let (id, Petition::IsEndKept(end, epoch)) = next_petition(&mut port) else {
+                panic!("it does not ask whether the end is kept")
+            };
+            assert_eq!((end, epoch), (bearer.ending(), port.script.view.epoch));
+            port.front.ruled(id, Ruling::EndKept(ruling));
         }
-    };
-    port.script.change(ending(&bearer));
-    port.front.ruled(id, kedge_core::login::Ruling::LoggingOut);
-    let answer = port.while_confirming(|| answer(&mut stream));
-    assert!(!answer.contains("204"), "only its memory has the end");
+        let answer = answer(&mut stream);
+        assert!(answer.contains(status), "{answer}");
+    }
 }
 
 #[test]

@@ -24,6 +24,10 @@ pub(super) struct Marks {
     /// The last change whose sync has been asked for.
     required: u64,
     announced_at: Duration,
+    /// The floor of the last block whose mark is on the disk.
+    pub epoch: u64,
+    /// A later floor, and the place of its mark in the store's log.
+    next_epoch: Option<(u64, u64)>,
 }
 
 struct Awaited {
@@ -70,6 +74,7 @@ impl Marks {
     pub fn on_closed(&mut self, cx: &Context) {
         if self.version.take().is_some() {
             self.awaited.clear();
+            (self.epoch, self.next_epoch) = (0, None);
             cx.gate.unmarked.abandon();
         }
     }
@@ -115,6 +120,17 @@ impl Marks {
         {
             cx.gate.unmarked.on_stuck();
         }
+    }
+
+    /// Returns whether [`Self::epoch`] has changed. The next block's sync takes the mark along, so this asks for none.
+    pub fn follow_epoch(&mut self, store: &Store) -> bool {
+        // † Only what is on the disk outlasts a power cut.
+        let marked = self.next_epoch.take_if(|it| store.is_durable(it.1));
+        self.epoch = marked.map_or(self.epoch, |it| it.0);
+        if store.applied().floor != self.epoch {
+            (self.next_epoch).get_or_insert((store.applied().floor, store.position()));
+        }
+        marked.is_some()
     }
 
     /// † Lowers the height that a majority has `stored` to that up to which writes may be answered.

@@ -202,6 +202,10 @@ impl Node {
         let is_idle = self.join.is_idle();
         Report {
             saved_epoch: self.knowledge.saved_epoch,
+            marked_epoch: match self.cx.view.format >= kedge_core::format::Format::V7 {
+                true => self.marks.epoch,
+                false => 0,
+            },
             lacks_newest: self.published.seeds.lacks_newest(&self.cx.view),
             unheard: Unheard {
                 replicas: self.replicas.unheard(self.cx.now),

@@ -6,8 +6,10 @@ use kedge_core::{
     ended::Ending,
     format::Format,
     ids::{AppId, IncarnationId},
+    login::{Petition, Ruling},
     mounts::Mounts,
     policy::VaultTerms,
+    session::{ToNode, ToRegistry},
     view::View,
     witnesses::Witness,
 };
@@ -121,6 +123,38 @@ fn no_rollback_of_every_disk_brings_back_a_token_that_was_shown_to_have_ended() 
         outcomes.insert(world.status().witnesses.missing.is_some());
     }
     assert_eq!(outcomes.len(), 2, "some of those disks had its end");
+}
+
+#[test]
+fn an_end_is_kept_once_most_members_have_marked_its_epoch() {
+    let mut world = World::at_format(3, Format::NEWEST).with_members(3);
+    world.must(open(60));
+    let [ended, lost] = [1, 2].map(|id| Ending {
+        series: world.view().token_series().unwrap(),
+        minute: world.stamp().time_ms / 60_000 + 2,
+        app: AppId::default(),
+        id: [id; 8],
+    });
+    world.process(0).unwrap().end_token(ended);
+    world.until(2000, |it| it.view().has_ended(&ended));
+    let epoch = world.view().epoch;
+    let is_kept = |world: &mut World, token| {
+        world.run(2000);
+        world.nodes[0].boot.heard.clear();
+        let petition = Box::new(Petition::IsEndKept(token, epoch));
+        world.send(0, ToRegistry::Petition(1, petition));
+        world.run(500);
+        let ruling = world.nodes[0].boot.heard.iter().find_map(|it| match it {
+            ToNode::Ruling(1, ruling) => Some(matches!(**ruling, Ruling::EndKept(true))),
+            _ => None,
+        });
+        ruling.unwrap()
+    };
+    world.script(0..3, |it| it.marked_epoch = epoch - 1);
+    world.script([0], |it| it.marked_epoch = epoch);
+    assert!(!is_kept(&mut world, ended));
+    world.script([2], |it| it.marked_epoch = epoch);
+    assert!(is_kept(&mut world, ended) && !is_kept(&mut world, lost));
 }
 
 #[test]

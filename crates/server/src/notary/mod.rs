@@ -119,6 +119,8 @@ impl Notary {
                     Err(error) => (Ruling::Unheard(error), Outcome::Asked),
                 };
             }
+            // The registry answers it without a hearing.
+            Petition::IsEndKept(..) => return (Ruling::EndKept(false), Outcome::Asked),
             Petition::Sealed { key, plea } => (key, plea),
         };
         let mut keys = [&self.key]

@@ -5,17 +5,20 @@ use std::time::Duration;
 use kedge_audit::Event;
 use kedge_core::{
     bearer::{Bearer, TokenText, invalid_token},
+    ended::Ending,
     error::{Code, Error},
     login::{Petition, Ruling},
     status::Refusal,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Client;
 use crate::{account::Rate, call::Call, petitions::Source, ticket::Need, turns::Step};
 
 /// Between two looks at the view, for a token that is being ended.
 const LOOK_EVERY: Duration = Duration::from_millis(25);
+/// An idle cluster's next block, whose sync takes the marks along, is a few of these away.
+const POLL_EVERY: Duration = Duration::from_millis(75);
 /// The leader may have changed meanwhile.
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
@@ -44,31 +47,33 @@ impl Client {
         })
     }
 
-    /// Returns once the registry's view says so. No node serves the token after that, whatever its clock shows.
+    /// Returns once no node serves the token, whatever its clock shows, and no rollback of the registry can bring it back.
     pub async fn end_token(&self, token: &Bearer, text: &str, call: Call) -> Result<(), Error> {
         (self.payer().account).spend(Rate::Writes, 1, Step::current().began)?;
-        let (ending, mut ask_at) = (token.ending(), Instant::now());
-        // A new series ends it too, since none comes back.
-        let has_ended = || {
-            let standing = self.gate().standing();
-            (standing.view.as_ref()).is_some_and(|it| {
-                it.ended_tokens.has(&ending) || it.token_series() != Some(ending.series)
-            })
-        };
-        while !has_ended() {
-            if Instant::now() >= call.deadline() {
-                let why =
-                    "the token's end was not confirmed in time, so it may still work; ask again";
-                return Err(Error::new(Code::OutcomeUnknown, why));
+        let (ending, unknown) = (token.ending(), |why| Error::new(Code::OutcomeUnknown, why));
+        let ended = timeout_at(call.deadline(), self.until_ended(&ending, text)).await;
+        let epoch = ended.map_err(|_| {
+            unknown("the token's end was not confirmed in time, so it may still work; ask again")
+        })??;
+        self.record(Event::LoggedOut);
+        // † Until then, the replicas' disks could go back to before it, and no node would notice.
+        let kept = timeout_at(call.deadline(), self.until_kept(ending, epoch)).await;
+        kept.map_err(|_| {
+            unknown("the token has ended, but most key nodes' disks don't show that yet, so a rollback could bring it back")
+        })
+    }
+
+    /// Returns the epoch of a view that has the end.
+    async fn until_ended(&self, ending: &Ending, text: &str) -> Result<u64, Error> {
+        let mut ask_at = Instant::now();
+        loop {
+            let view = self.gate().standing().view.clone();
+            if let Some(view) = view.filter(|it| it.has_ended(ending)) {
+                return Ok(view.epoch);
             }
             if Instant::now() >= ask_at {
                 let petition = Petition::LogOut(TokenText::from(text.to_owned()));
-                let ruling = self
-                    .lane
-                    .service
-                    .petition(Source::VaultPort, petition)
-                    .await;
-                if let Ruling::Unheard(error) = ruling
+                if let Ruling::Unheard(error) = self.ask_registry(petition).await
                     && error.code != Code::Unavailable
                 {
                     return Err(error);
@@ -78,7 +83,20 @@ impl Client {
             sleep(LOOK_EVERY).await;
             _ = (self.lane.rounds.confirm(Need::View)).permit().await;
         }
-        self.record(Event::LoggedOut);
-        Ok(())
+    }
+
+    async fn until_kept(&self, ending: Ending, epoch: u64) {
+        loop {
+            sleep(POLL_EVERY).await;
+            let ruling = self.ask_registry(Petition::IsEndKept(ending, epoch));
+            if let Ruling::EndKept(true) = ruling.await {
+                return;
+            }
+        }
+    }
+
+    async fn ask_registry(&self, petition: Petition) -> Ruling {
+        let service = &self.lane.service;
+        service.petition(Source::VaultPort, petition).await
     }
 }

@@ -65,6 +65,7 @@ pub struct Script {
     pub reaches_all: bool,
     pub tail_version: Option<u64>,
     pub answers_roll_calls: bool,
+    pub marked_epoch: u64,
 }
 
 #[derive(Default)]
@@ -115,6 +116,7 @@ impl Default for Script {
             reaches_all: false,
             tail_version: None,
             answers_roll_calls: true,
+            marked_epoch: 0,
         }
     }
 }
@@ -309,6 +311,7 @@ impl Node {
                 copied: None,
                 lost: None,
                 saved_epoch: 0,
+                marked_epoch: self.script.marked_epoch,
                 lacks_newest: false,
                 asides: 0,
                 is_idle: self.script.is_idle,
