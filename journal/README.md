@@ -896,6 +896,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A late Vault write undid what followed a repeat that looked different](bugs/a-repeat-was-built-from-another-read.md)
 - [A late `cancel` undid transit's delete](bugs/a-late-cancel-undid-a-transit-delete.md)
 - [A replica that was declared dead skipped the roll call](bugs/a-replica-declared-dead-skipped-the-roll.md)
+- [Two replicas that ran on unheard took in a third](bugs/two-replicas-took-in-a-third.md)
 - [Two disaster seeds that stay open](bugs/two-disaster-seeds-that-stay-open.md)
 - [A call that the agent could not note entered the next app](bugs/an-unnoted-call-entered-the-next-app.md)
 - [The agent's file of calls trusted its path](bugs/the-file-of-calls-trusted-its-path.md)

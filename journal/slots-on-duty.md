@@ -86,12 +86,14 @@ But the roll call only guards against the registry's going back. If every commit
 | One member must have run on too | It narrows the case, but that member may have joined after the copies were made |
 | A survivor counts only if it heard the others lately | No server's clock may decide a promise |
 
-So this is a trade, and no limit: a registry that always waits for every slot has no such case.
+So this is a trade, and no limit: a registry that always waits for every slot has no such case. It [was closed later](bugs/two-replicas-took-in-a-third.md), by refusing step 2.
 
 My own mistakes in the models: an off-duty process could lead, and destroying a retired replica did not count as a rollback of its slot. Each gave a counterexample that the product does not have.
 
-## Left open
-A test on real processes found that each new leader counts a voter's silence from its own election. With an election every 8 s, a lost region was still on duty after 47 s. The fix is to count from the process's last answer to a ping, which `Peers` would have to keep after it forgets the process. It is not built.
+## A wait that each leader began anew
+A test on real processes found that each new leader counts a voter's silence from its own election. With an election every 8 s, a lost region was still on duty after 47 s. 
+The plain fix is to count from the process's last answer to a ping. But a replica that was cut off itself has heard nobody for as long. If the cut then moves and it leads, it would demote at once two that have only just gone, which the 10 s exist to prevent.
+So every member adds up each voter's silence, and only while it hears a quorum. With a new leader every 3 s, lost slots are off duty within 13 s.
 
 ## Seeds that catch the mutations
 The prototype's seeds missed all three mutations that they were tried on. Random faults seldom build the one shape that matters, which the bound gives: slots go off duty, and then each hostile slot takes part on both sides of a cut.

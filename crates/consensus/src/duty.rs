@@ -2,12 +2,15 @@
 //!
 //! Every commit is on as many of them as make a majority of all slots, so one of its disks is honest. That holds for
 //! the entry that changes the duty too. So the best log among their answers either has every commit, or names others.
+//!
+//! Should most slots go back all the same, no second group must form beside one that runs. So a cold start does without
+//! a slot only if every commit needs a process that has run on, or if witnesses will check the new group.
 
 use std::ops::{BitAnd, BitOr, Sub};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Slot;
+use crate::{Position, Slot};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SlotSet(u8);
@@ -28,6 +31,34 @@ pub(crate) struct Duty {
     off: SlotSet,
     /// The later ones, each with its index. Any may be committed, or none.
     pending: Vec<(u64, Shift)>,
+}
+
+/// What one slot tells a cold start.
+pub(crate) struct Answer<'a> {
+    pub slot: Slot,
+    pub rank: Position,
+    pub duty: &'a Duty,
+    /// This very process has voted, so its log is no old copy.
+    pub has_run_on: bool,
+}
+
+/// The slots that a cold start must hear, given these answers. `witnessed` is the rank of a log that has witnesses.
+pub(crate) fn needed_by(answers: &[Answer], witnessed: Option<Position>, slots: u8) -> SlotSet {
+    let named =
+        |best: Option<&Answer>| best.map_or(SlotSet::all(slots), |it| it.duty.needed(slots));
+    let best = answers.iter().max_by_key(|it| it.rank);
+    // † A later log may have none.
+    if best.is_some_and(|it| Some(it.rank) == witnessed) {
+        return named(best);
+    }
+    let survivors = || answers.iter().filter(|it| it.has_run_on);
+    // † The best log may be of a lost history, of which the survivors know nothing.
+    let known = named(survivors().max_by_key(|it| it.rank));
+    // † Old disks may name slots off duty that have since become most of the voters, and run on unheard.
+    match (known - survivors().map(|it| it.slot).collect()).is_most(slots) {
+        true => SlotSet::all(slots),
+        false => known | named(best),
+    }
 }
 
 impl Duty {
@@ -73,7 +104,7 @@ impl Duty {
         (stored - self.off).is_most(slots)
     }
 
-    /// The slots that a cold start must hear.
+    /// The slots that some commit may count.
     pub fn needed(&self, slots: u8) -> SlotSet {
         // † A shift may or may not have been committed, so the slots of both sides answer.
         let off = (self.pending.iter()).fold(self.off, |off, (_, shift)| off & shift.off);

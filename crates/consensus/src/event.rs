@@ -31,6 +31,9 @@ pub enum Event<Output> {
     /// This replica has won an election, and its state may still be behind. What it proposes now commits with its
     /// term's first entry, a round trip sooner.
     Elected,
+    /// This leader can go on only with a process that has just come. Another group may have served meanwhile, so the
+    /// caller must put that in the state, by `bridge_gap`.
+    Gap,
     /// This replica leads, and has applied everything that was committed before.
     StartedLeading { term: u64 },
     /// Follows each `StartedLeading`, after the `Abandoned` events of that term.

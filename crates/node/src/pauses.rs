@@ -6,10 +6,17 @@ use std::time::Duration;
 
 use kedge_core::timing::PAUSED_AFTER;
 
-#[derive(Default)]
 pub(crate) struct Pauses {
     /// When the last one ended, until a registry that is not in doubt has confirmed this process since.
     woke_at: Option<Duration>,
+}
+
+impl Default for Pauses {
+    /// † A leader without a quorum can put a new boot's seat in its log, and commit that after any length of time.
+    fn default() -> Self {
+        let woke_at = Some(Duration::ZERO);
+        Self { woke_at }
+    }
 }
 
 impl Pauses {

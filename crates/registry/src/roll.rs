@@ -142,9 +142,9 @@ impl Roll {
     }
 
     /// Whether most members have run on without storing this version, so that it was never acknowledged.
-    pub fn disproves(&self, proven: &View, version: u64) -> bool {
+    pub fn disproves(&self, state: &State, version: u64) -> bool {
         let lacks_it = |log: Log| log.has_none_above(version.saturating_sub(1));
-        has_majority_run_on(proven, |node| {
+        have_enough_run_on(state, |node| {
             let known = self
                 .answers
                 .get(node)
@@ -154,8 +154,8 @@ impl Roll {
     }
 
     /// Whether so many have run on that the roll call can end without the rest.
-    pub fn is_shortened(&self, proven: &View) -> bool {
-        has_majority_run_on(proven, |node| self.answers.get(node).map(|it| it.answer))
+    pub fn is_shortened(&self, state: &State) -> bool {
+        have_enough_run_on(state, |node| self.answers.get(node).map(|it| it.answer))
     }
 
     /// After a cold start: the members that have a say, and have not answered.
@@ -185,12 +185,24 @@ fn are_most<'a>(
     2 * slots.clone().filter(|it| counts(it)).count() > slots.count()
 }
 
-fn has_majority_run_on(proven: &View, answer: impl Fn(&NodeId) -> Option<Answer>) -> bool {
+fn have_enough_run_on(state: &State, answer: impl Fn(&NodeId) -> Option<Answer>) -> bool {
+    state
+        .proven_view()
+        .is_some_and(|proven| match state.descent.is_after_gap {
+            // The group knows its own members, and only the admins can have gone on without most of them.
+            true => are_most(members(proven), |it| has_run_on(it, &answer)),
+            false => has_majority_run_on(proven, answer),
+        })
+}
+
+fn has_run_on(slot: &Slot, answer: impl Fn(&NodeId) -> Option<Answer>) -> bool {
     // † A process that had its slot in that view remembers all that it has stored since, whatever its disk says.
-    let has_run_on = |slot: &Slot| {
-        let process = answer(&slot.node).and_then(|it| it.unbroken);
-        process.is_some() && process == slot.incarnation.as_ref().map(|it| it.id)
-    };
+    let process = answer(&slot.node).and_then(|it| it.unbroken);
+    process.is_some() && process == slot.incarnation.as_ref().map(|it| it.id)
+}
+
+fn has_majority_run_on(proven: &View, answer: impl Fn(&NodeId) -> Option<Answer>) -> bool {
+    let has_run_on = |slot: &Slot| has_run_on(slot, &answer);
     // † Members can lose their slots unawares, down to the minimum. The others must be no majority of so many.
     let staying = members(proven).filter(|it| !it.leaving).count();
     let fewest = staying.min(proven.policy.min_nodes.into());

@@ -8,6 +8,7 @@ pub mod anchor;
 pub mod dropping;
 pub mod early;
 pub mod foundings;
+pub mod gaps;
 pub mod genesis;
 pub mod membership;
 pub mod opening;
@@ -35,6 +36,7 @@ pub fn cases() -> Vec<Case> {
         rotation::cases,
         foundings::cases,
         roll::cases,
+        gaps::cases,
         opening::cases,
         witnesses::cases,
     ];

@@ -1,7 +1,7 @@
 //! Every model is safe with all its rules on, and has a counterexample with any one of them off.
 
 use kedge_models::{
-    Case, anchor, dropping, early, foundings, genesis, membership, opening, registry, roll,
+    Case, anchor, dropping, early, foundings, gaps, genesis, membership, opening, registry, roll,
     rotation, witnesses,
 };
 
@@ -54,6 +54,11 @@ fn foundings_are_safe_and_need_each_rule() {
 #[test]
 fn the_roll_call_keeps_the_guarantee_and_needs_each_rule() {
     check(roll::cases());
+}
+
+#[test]
+fn a_group_that_ran_on_unheard_goes_on_only_on_a_branch() {
+    check(gaps::cases());
 }
 
 #[test]

@@ -195,7 +195,9 @@ impl World {
                         (status.stamp.time_ms, true_wall_ms(self.now));
                 }
                 let mut order = Order::new(action.clone(), &status, Nonce::random(&mut self.rng));
-                let view = whole_view.as_ref().unwrap_or(&status.view);
+                // A leader that the admins have called dead may run on.
+                let view = whole_view.as_ref().filter(|it| it.era >= status.view.era);
+                let view = view.unwrap_or(&status.view);
                 order.basis = (action.needs_basis()).then(|| action.outlook(view).basis);
                 // One who tries alone what takes two has stolen the key, and has a folder of his own.
                 if !(errand.is_alone && errand.must_fail) {
@@ -348,6 +350,10 @@ impl World {
             (Action::Recover(_), Some((slot, _))) => (*slot).into(),
             _ => self.rng.random_range(0..self.layout.replicas),
         };
+        // The admins can't reach those that they call dead.
+        if matches!(&errand.action, Action::Recover(it) if it.dead.contains(&(slot as u8))) {
+            return;
+        }
         let call = match (&errand.action, errand.order.clone()) {
             (_, None) => Call::Status,
             (Action::Recover(_), Some((_, order))) => self.admin.logbook.call_to_recover(order),

@@ -105,6 +105,7 @@ mod tests {
     use super::*;
     use crate::{
         clients::{Kind, Load, PROBE_CLIENT, Served},
+        disasters::{recovery, restart_from},
         progress::PATIENCE,
         world::Layout,
     };
@@ -115,26 +116,49 @@ mod tests {
         Vec::from_iter((0..world.machines.len()).filter(|&it| world.machines[it].region == region))
     }
 
-    /// Two regions lose power, 14 s apart, and then one returns. Gives the time from then until every running node
-    /// has taken a write, if that is under 10 s.
-    fn outage(
+    /// What lets a restart do without members that are off.
+    #[derive(Clone, Copy)]
+    enum Leave {
+        None,
+        Excuse,
+        Witnesses,
+    }
+
+    fn three_regions(
         replicas: usize,
-        (format, is_excused): (Format, bool),
-        [first, second, back]: [usize; 3],
-    ) -> Checked<Option<Duration>> {
+        (format, leave): (Format, Leave),
+        seed: usize,
+    ) -> Checked<World> {
         let layout = Layout {
             replicas,
             regions: 3,
             min_nodes: 3,
             tuning: Tuning::default(),
         };
-        let rng = ChaCha8Rng::seed_from_u64((3 * first + second) as u64);
-        let mut world = World::at_format(layout, format, rng);
+        let mut world = World::at_format(layout, format, ChaCha8Rng::seed_from_u64(seed as u64));
         world.start(9);
-        if is_excused {
-            world.order(Action::ExcuseAbsent(true));
-        }
         world.await_service(PATIENCE)?;
+        match leave {
+            Leave::None => {}
+            Leave::Excuse => world.excuse_the_absent()?,
+            Leave::Witnesses => {
+                let hosts = [0, 1, 2].map(|region| world.add_witness(region));
+                let names = hosts.map(|it| world.witnesses[it].name.clone());
+                world.order(Action::SetWitnesses(names.into()));
+                world.await_orders()?;
+            }
+        }
+        Ok(world)
+    }
+
+    /// Two regions lose power, 14 s apart, and then one returns. Gives the time from then until every running node
+    /// has taken a write, if that is under 10 s.
+    fn outage(
+        replicas: usize,
+        setup: (Format, Leave),
+        [first, second, back]: [usize; 3],
+    ) -> Checked<Option<Duration>> {
+        let mut world = three_regions(replicas, setup, 3 * first + second)?;
         world.set_load(Some(Load::Mixed(SECOND / 5)));
         world.run_for(3 * SECOND)?;
         for lost in [first, second] {
@@ -172,7 +196,27 @@ mod tests {
     fn under_the_excuse_any_region_can_restart_while_any_other_is_down() -> Checked {
         for replicas in [3, 5] {
             for (first, second) in pairs() {
-                let took = outage(replicas, (Format::NEWEST, true), [first, second, second])?;
+                let took = outage(
+                    replicas,
+                    (Format::NEWEST, Leave::Excuse),
+                    [first, second, second],
+                )?;
+                assert!(took.is_some_and(|it| it < 3 * SECOND), "{took:?}");
+            }
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn with_witnesses_any_region_can_restart_while_any_other_is_down() -> Checked {
+        for replicas in [3, 5] {
+            for (first, second) in pairs() {
+                let took = outage(
+                    replicas,
+                    (Format::NEWEST, Leave::Witnesses),
+                    [first, second, second],
+                )?;
+                println!("{replicas} replicas, {first} and then {second}: {took:?}");
                 assert!(took.is_some_and(|it| it < 3 * SECOND), "{took:?}");
             }
         }
@@ -182,14 +226,105 @@ mod tests {
     #[test]
     #[should_panic(expected = "it waits for the first region")]
     fn known_issue_a_region_that_restarts_waits_for_the_members_of_one_that_is_down() {
-        let took = outage(5, (Format::NEWEST, false), [0, 1, 1]).unwrap();
+        let took = outage(5, (Format::NEWEST, Leave::None), [0, 1, 1]).unwrap();
         assert!(took.is_some(), "it waits for the first region");
+    }
+
+    /// The first region is down, and then the second's two replicas are cut off, with these key nodes. The admins go on
+    /// without them, and a write is acknowledged. Then all the rest stop, and the third region returns on old disks.
+    /// Gives whether any node then reads that secret as absent.
+    fn is_lost_after_a_false_death(
+        leave: Leave,
+        cut_off: fn(&World) -> Vec<MachineId>,
+    ) -> Checked<bool> {
+        let mut world = three_regions(5, (Format::NEWEST, leave), 0)?;
+        let (first, nodes) = (region(&world, 0), cut_off(&world));
+        world.cut_power(first.iter().copied());
+        world.run_for(14 * SECOND)?;
+        let third = Vec::from_iter(
+            region(&world, 2)
+                .into_iter()
+                .filter(|it| !nodes.contains(it)),
+        );
+        let old = Vec::from_iter(third.iter().map(|&it| (*world.machines[it].disk).clone()));
+        isolate(&mut world, &[&[1, 4], &nodes[..]].concat(), 600 * SECOND);
+        first.iter().for_each(|&it| _ = world.boot(it));
+        world.order(Action::Recover(recovery(|it| {
+            (it.dead, it.accept_loss) = (vec![1, 4], true);
+        })));
+        world.await_orders()?;
+        let given_up = Vec::from_iter(nodes.iter().map(|&it| world.machines[it].node));
+        if 2 * given_up.len() > world.nodes().len() {
+            world.order(Action::RemoveWithLoss(given_up));
+            world.await_orders()?;
+        }
+        world.run_for(10 * SECOND)?;
+        let put = Kind::Write(world.put("later".to_owned(), 9));
+        let writer = world.machines[*first.last().unwrap()].running[0];
+        let put = world.begin(PROBE_CLIENT, put, Some(writer));
+        world.run_for(2 * SECOND)?;
+        let answer = &world.clients.operations[put].answer;
+        let is_done = matches!(answer, Some(Served::Written(Outcome::Done { .. })));
+        assert!(is_done, "{:?}", world.processes[writer].refusal());
+
+        world.cut_power(first.iter().chain(&third).copied());
+        world.network.cuts.clear();
+        // The key nodes first, so that their seats are in the leader's log before the gap.
+        for (&machine, disk) in third.iter().zip(&old).rev() {
+            restart_from(&mut world, machine, disk);
+            world.run_for(SECOND)?;
+        }
+        let mut reads = Vec::new();
+        for _ in 0..50 {
+            for pid in Vec::from_iter(world.in_service()) {
+                reads.push(world.begin(PROBE_CLIENT, Kind::Get("later".to_owned()), Some(pid)));
+            }
+            world.run_for(SECOND / 5)?;
+        }
+        let answers = reads.iter().map(|&it| &world.clients.operations[it].answer);
+        Ok(answers
+            .flatten()
+            .any(|it| matches!(it, Served::Value(None))))
+    }
+
+    fn nodes_of(world: &World, region: usize) -> Vec<MachineId> {
+        Vec::from_iter(
+            world
+                .nodes()
+                .filter(|&it| world.machines[it].region == region),
+        )
+    }
+
+    #[test]
+    fn replicas_that_were_declared_dead_while_they_ran_call_the_roll() -> Checked {
+        assert!(!is_lost_after_a_false_death(Leave::None, |it| nodes_of(
+            it, 1
+        ))?);
+        Ok(())
+    }
+
+    fn most_nodes(world: &World) -> Vec<MachineId> {
+        [&nodes_of(world, 1), &nodes_of(world, 2)[1..]].concat()
+    }
+
+    #[test]
+    fn witnesses_stop_them_although_most_members_run_on() -> Checked {
+        assert!(!is_lost_after_a_false_death(Leave::Witnesses, most_nodes)?);
+        Ok(())
+    }
+
+    /// They see just what they would if the third replica had only restarted.
+    #[test]
+    #[should_panic(expected = "P2Saved")]
+    fn known_issue_most_members_run_on_with_replicas_that_were_declared_dead() {
+        assert!(!is_lost_after_a_false_death(Leave::None, most_nodes).unwrap());
     }
 
     /// The third region has one replica of five.
     #[test]
     fn the_region_that_failed_last_must_return_from_format_7_and_the_first_before() -> Checked {
-        let serves = |format, back| outage(5, (format, true), [0, 2, back]).map(|it| it.is_some());
+        let serves =
+            |format, back| outage(5, (format, Leave::Excuse), [0, 2, back]).map(|it| it.is_some());
         assert!(!serves(Format::NEWEST, 0)?);
         assert!(serves(Format::OLDEST, 0)?);
         Ok(())

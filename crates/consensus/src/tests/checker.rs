@@ -6,13 +6,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BadSnapshot, Stand, StateMachine};
 
+/// The number of the command that bridges a gap.
+pub const GAP: u64 = 0;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Chain {
     pub length: usize,
     /// The commands so far that were not routine.
     pub notable: usize,
+    pub gaps: usize,
     /// The length from which slots may go off duty.
     pub raised_at: usize,
+    pub is_witnessed: bool,
     hash: u64,
 }
 
@@ -35,6 +40,7 @@ impl StateMachine for Chain {
         (self.hash, number, command.len()).hash(&mut hasher);
         self.hash = hasher.finish();
         self.length += 1;
+        self.gaps += usize::from(number == GAP);
         self.notable += usize::from(!Self::is_routine(command));
         (number, *self)
     }
@@ -45,6 +51,10 @@ impl StateMachine for Chain {
 
     fn knows_duty(&self) -> bool {
         self.length >= self.raised_at
+    }
+
+    fn is_witnessed(&self) -> bool {
+        self.is_witnessed
     }
 
     fn snapshot(&self) -> Vec<u8> {
@@ -62,7 +72,7 @@ impl StateMachine for Chain {
 }
 
 /// Every state that any replica has applied. A lost commit shows as a fork, or as a stale confirm.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct History(Vec<Chain>);
 
 impl History {
@@ -99,9 +109,10 @@ impl History {
     }
 
     /// `floor` is the history's length when the confirm was asked for.
-    pub fn confirmed(&self, summary: &[u8], floor: usize) {
+    pub fn confirmed(&self, summary: &[u8], floor: usize) -> Chain {
         let state: Chain = postcard::from_bytes(summary).unwrap();
         assert!(state.length >= floor, "stale confirm: {state:?} < {floor}");
         self.check(state);
+        state
     }
 }

@@ -1,22 +1,26 @@
 //! A cold start needs only the slots on duty.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use super::{
+    checker::Chain,
     ms,
     world::{Image, World},
 };
 use crate::{
-    Authorisation, Blocked, Role,
-    duty::{Duty, Shift, SlotSet},
+    Authorisation, Blocked, Position, Role,
+    duty::{Answer, Duty, Shift, SlotSet, needed_by},
     message::{Body, Reply},
 };
 
 const LOST: [usize; 2] = [0, 1];
 
 /// These slots have been silent for long.
-fn without(slots: u8, lost: &[usize], seed: u64) -> World {
-    let mut world = World::running(slots, seed);
+pub fn without(slots: u8, lost: &[usize], seed: u64) -> World {
+    lose(World::running(slots, seed), lost)
+}
+
+fn lose(mut world: World, lost: &[usize]) -> World {
     lost.iter().for_each(|&host| world.kill(host));
     world.run(ms(12_000));
     world.commit();
@@ -46,29 +50,74 @@ fn assert_waits_for(world: &mut World, host: usize, silent: &[u8]) {
     assert_eq!(blocked, Some(Blocked::Silent(silent.into())));
 }
 
+/// Those that were lost return in the end.
+fn assert_starts_cold(mut world: World, lost: &[usize], restarted: &[usize], down_for: u64) {
+    let took = restart(&mut world, restarted, ms(down_for));
+    assert!(took < ms(1500), "{lost:?}, then {restarted:?}: {took:?}");
+    lost.iter().for_each(|&host| world.restart(host));
+    world.settle();
+    assert!(world.replica(0).status().off_duty.is_empty());
+}
+
+const DOWN_FOR: [u64; 4] = [0, 300, 2000, 14_000];
+
 #[test]
-fn any_that_are_left_can_restart_together() {
-    let cases: [(u8, &[usize], &[usize]); 9] = [
+fn any_can_restart_together_while_each_commit_needs_one_that_runs_on() {
+    let cases: [(u8, &[usize], &[usize]); 5] = [
         (5, &[0, 1], &[2, 3]),
         (5, &[2, 3], &[0, 1]),
         (5, &[0, 1], &[3, 4]),
         (5, &[4], &[2, 3]),
+        (3, &[0], &[1]),
+    ];
+    for (slots, lost, restarted) in cases {
+        for (seed, down_for) in (0..).zip(DOWN_FOR) {
+            assert_starts_cold(without(slots, lost, seed), lost, restarted, down_for);
+        }
+    }
+}
+
+#[test]
+fn more_than_that_need_witnesses_or_every_slot() {
+    let cases: [(u8, &[usize], &[usize]); 4] = [
         (5, &[4], &[1, 2, 3]),
         (5, &[0, 1], &[2, 3, 4]),
         (5, &[4], &[0, 1, 2, 3]),
-        (3, &[0], &[1]),
         (3, &[0], &[1, 2]),
     ];
     for (slots, lost, restarted) in cases {
-        for (seed, down_for) in (0..).zip([0, 300, 2000, 14_000]) {
-            let mut world = without(slots, lost, seed);
-            let took = restart(&mut world, restarted, ms(down_for));
-            assert!(took < ms(1500), "{lost:?}, then {restarted:?}: {took:?}");
-            lost.iter().for_each(|&host| world.restart(host));
+        for (seed, down_for) in (0..).zip(DOWN_FOR) {
+            let mut first = Chain::default();
+            first.is_witnessed = true;
+            let mut world = World::beginning_with(first, slots, seed);
             world.settle();
-            assert!(world.replica(0).status().off_duty.is_empty());
+            world.run(ms(4000));
+            assert_starts_cold(lose(world, lost), lost, restarted, down_for);
         }
+        let mut world = without(slots, lost, 0);
+        restarted.iter().for_each(|&host| world.restart(host));
+        let silent = Vec::from_iter(lost.iter().map(|&it| it as u8));
+        assert_waits_for(&mut world, restarted[0], &silent);
+        lost.iter().for_each(|&host| world.restart(host));
+        world.settle();
     }
+}
+
+#[test]
+fn neither_a_lost_historys_log_nor_an_earlier_ones_witnesses_excuse_a_slot() {
+    let set = |slots: &[u8]| SlotSet::from_iter(slots.iter().copied());
+    let (present, lost) = (Duty::default(), Duty::without(set(&[3, 4])));
+    let answer = |slot, term, duty, has_run_on| Answer {
+        slot,
+        rank: Position { term, index: 9 },
+        duty,
+        has_run_on,
+    };
+    let answers = [answer(0, 1, &present, true), answer(1, 2, &lost, false)];
+    let needed = |witnessed| needed_by(&answers, witnessed, 5);
+    assert_eq!(needed(None), SlotSet::all(5));
+    assert_eq!(needed(Some(answers[0].rank)), SlotSet::all(5));
+    assert_eq!(needed(Some(answers[1].rank)), set(&[0, 1, 2]));
 }
 
 /// The world also fails on any message or record of the later format.
@@ -85,6 +134,47 @@ fn before_the_raise_every_slot_stays_on_duty() {
         lost.iter().for_each(|&host| world.restart(host));
         world.settle();
     }
+}
+
+#[test]
+fn lost_slots_go_off_duty_in_time_however_often_the_leader_changes() {
+    for (slots, lost) in [(5, &LOST[..]), (5, &[4]), (3, &[0])] {
+        let mut world = World::running(slots, 0);
+        lost.iter().for_each(|&host| world.kill(host));
+        let (began, mut terms) = (world.now, BTreeSet::new());
+        while world.now < began + ms(13_000) {
+            let leader = world.leader().unwrap_or(2);
+            terms.insert(world.replica(leader).applied().term);
+            let slow = [(world.peer(leader).incarnation, ms(1000))];
+            for host in world.live() {
+                world.replica(host).set_handicaps(slow.into());
+            }
+            world.run(ms(3250));
+        }
+        let off_duty = world.replica(2).status().off_duty;
+        assert_eq!((terms.len(), off_duty.len()), (4, lost.len()), "{lost:?}");
+    }
+}
+
+/// They have not heard the other two for long, but those have only just gone.
+#[test]
+fn the_time_in_which_a_replica_was_cut_off_itself_demotes_nobody() {
+    let mut world = World::running(5, 0);
+    world.isolate(&LOST);
+    world.run(ms(9000));
+    world.weather.cuts.clear();
+    world.isolate(&[2, 3]);
+    world.until(|world| {
+        world
+            .replica(4)
+            .leader()
+            .is_some_and(|it| it.slot != 2 && it.slot != 3)
+    });
+    let slow = [(world.peer(4).incarnation, ms(1000))];
+    world.replica(4).set_handicaps(slow.into());
+    world.run(ms(7000));
+    assert!(LOST.contains(&world.leader().unwrap()));
+    assert_eq!(world.replica(4).voters(), 5);
 }
 
 #[test]
@@ -214,9 +304,13 @@ fn the_answers_say_who_is_needed_whatever_the_reports_said() {
     go_back(&mut world, old);
     world.restart(2);
     world.forge(move |body| {
+        if let Body::Reply(_, Reply::Promised { has_run_on, .. }) = body {
+            *has_run_on = true;
+        }
         if let Body::Pong { report, .. } = body {
+            report.has_run_on = true;
             report.duty = report.duty.take().map(|it| (it.0, stale.clone()));
-            report.stored = report.stored.map(|it| crate::Position { index: 1, ..it });
+            report.stored = report.stored.map(|it| Position { index: 1, ..it });
         }
     });
     let answers = std::rc::Rc::new(std::cell::Cell::new(0));
@@ -258,29 +352,35 @@ fn a_new_group_inherits_the_duty() {
     assert_eq!(world.replica(2).status().off_duty, [0]);
 }
 
-/// Most slots go back twice. The two that are cut off can't tell that from a quiet spell.
+/// The two that are cut off could not tell that from a quiet spell, and would go on later with any third.
 #[test]
-#[should_panic(expected = "a commit is lost without a cold start")]
-fn known_issue_a_replica_that_runs_on_unheard_keeps_its_group_alive() {
+fn old_disks_form_no_group_beside_replicas_that_run_on_unheard() {
     let mut world = without(5, &[3, 4], 0);
-    let (first, group) = (disks(&world, &[0, 1, 2]), world.replica(2).group());
+    let first = disks(&world, &[0, 1, 2]);
     (3..5).for_each(|host| world.restart(host));
     world.run(ms(6000));
     LOST.into_iter().for_each(|host| world.crash(host));
     world.run(ms(6000));
-    let second = disks(&world, &[2]);
     world.isolate(&[3, 4]);
     go_back(&mut world, first);
-    world.commit();
-    LOST.into_iter().for_each(|host| world.kill(host));
-    go_back(&mut world, second);
+    assert_waits_for(&mut world, 2, &[3, 4]);
     world.weather.cuts.clear();
-    world.until(|world| world.replica(2).is_voting());
-    let is_whole = world.replica(2).machine().length == world.history.len();
-    assert!(
-        is_whole || world.replica(2).group() != group,
-        "a commit is lost without a cold start"
-    );
+    world.settle();
+}
+
+/// It votes in a group that began with the latest log, and has none of that log.
+#[test]
+fn a_founder_that_has_stored_nothing_has_not_run_on() {
+    let mut world = without(3, &[0], 0);
+    let group = world.replica(1).group();
+    world.restart(2);
+    // So that it does not coordinate.
+    world.replica(2).hand_over();
+    world.hold(|_, to, body| to == 2 && matches!(body, Body::Raft(_)));
+    world.until(|world| world.replica(2).group() > group);
+    assert_eq!(world.role(2), Role::Voter);
+    world.restart(1);
+    assert_waits_for(&mut world, 1, &[0]);
 }
 
 /// They vote from a cold start on, and the shift that puts them on duty never reaches the third slot.

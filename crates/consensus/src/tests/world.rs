@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{
-    checker::{Chain, History},
+    checker::{Chain, GAP, History},
     ms,
 };
 use crate::{disk::duty_in, duty::Duty, message::Body, *};
@@ -39,6 +39,7 @@ pub struct World {
     /// How long each proposal and each confirm took.
     pub commit_waits: Vec<Duration>,
     pub confirm_waits: Vec<Duration>,
+    pub last_confirmed: Chain,
     pub abandoned: usize,
     /// Whether followers may apply proposals early.
     pub hurries: bool,
@@ -106,14 +107,20 @@ impl World {
         Self::raised_at(0, slots, seed)
     }
 
-    /// A quarter begin at format 6, and most of those are raised at some moment.
+    /// A quarter begin at format 6, and most of those are raised at some moment. Half have witnesses.
     pub fn with_any_format(slots: u8, seed: u64) -> Self {
         let length = ChaCha8Rng::seed_from_u64(seed).random_range(1..300);
-        Self::raised_at(if seed % 4 == 3 { length } else { 0 }, slots, seed)
+        let mut first = Chain::raised_at(if seed % 4 == 3 { length } else { 0 });
+        first.is_witnessed = seed.is_multiple_of(2);
+        Self::beginning_with(first, slots, seed)
     }
 
     /// It is at format 6 until its history has this length.
     pub fn raised_at(length: usize, slots: u8, seed: u64) -> Self {
+        Self::beginning_with(Chain::raised_at(length), slots, seed)
+    }
+
+    pub fn beginning_with(first: Chain, slots: u8, seed: u64) -> Self {
         let mut world = Self {
             slots,
             now: Duration::ZERO,
@@ -123,13 +130,14 @@ impl World {
             history: History::default(),
             commit_waits: Vec::new(),
             confirm_waits: Vec::new(),
+            last_confirmed: first,
             abandoned: 0,
             hurries: !seed.is_multiple_of(3),
             sent_bytes: 0,
             busy_until: BTreeMap::new(),
             filter: None,
             forger: None,
-            first: Chain::raised_at(length),
+            first,
             held: Vec::new(),
             queue: BTreeMap::new(),
             counter: 0,
@@ -499,7 +507,7 @@ impl World {
                 if let Some(id) = proposal {
                     let (proposed, at) = process.proposals.remove(&id).unwrap();
                     assert_eq!(proposed, number, "a proposal got another's result");
-                    self.commit_waits.push(self.now - at);
+                    (self.commit_waits).extend((number != GAP).then(|| self.now - at));
                 }
             }
             Event::Abandoned(id) => {
@@ -511,9 +519,13 @@ impl World {
                     .confirms
                     .pop_front_if(|(id, ..)| *id <= confirmed.id)
                 {
-                    self.history.confirmed(&confirmed.summary, floor);
+                    self.last_confirmed = self.history.confirmed(&confirmed.summary, floor);
                     self.confirm_waits.push(self.now - at);
                 }
+            }
+            Event::Gap => {
+                let id = process.replica.bridge_gap(GAP.to_le_bytes().into());
+                process.proposals.insert(id, (GAP, self.now));
             }
             Event::StartedLeading { .. } => assert!(!std::mem::replace(&mut process.leading, true)),
             Event::StoppedLeading => assert!(std::mem::take(&mut process.leading)),

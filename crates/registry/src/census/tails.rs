@@ -90,9 +90,9 @@ impl Census {
     }
 
     pub fn tails(&self, state: &State, now: Duration) -> Tails {
-        let Some(proven) = state.proven_view() else {
+        if !state.needs_roll_call() {
             return Tails(Some(Vec::new()));
-        };
+        }
         // † Whatever another leader has heard, this one does not know what those have stored.
         let unheard = self.silent(state);
         let is_awaited = |slot: &Slot, version| {
@@ -108,13 +108,13 @@ impl Census {
         let logs = || members(&state.view).map(|it| (it, self.roll.log_of(&it.node)));
         let told = logs().filter_map(|(slot, log)| {
             let version = log.tail_version()?;
-            let is_owed = is_awaited(slot, version) && !self.roll.disproves(proven, version);
+            let is_owed = is_awaited(slot, version) && !self.roll.disproves(state, version);
             is_owed.then_some((version, slot.node))
         });
         let told = Vec::from_iter(told);
         let kept = (told.iter().map(|it| it.0)).fold(state.descent.version.least(), u64::max);
         // † One that has run on may have lost what it told of, and then the others' disks count again.
-        let is_all_told = self.roll.disproves(proven, kept.saturating_add(1));
+        let is_all_told = self.roll.disproves(state, kept.saturating_add(1));
         let untold = logs().filter(|&(slot, log)| {
             // † A store that does not open is passed only if its log can be read, and has nothing more.
             let may_have_more = matches!(log, Log::Unread { .. }) && !log.has_none_above(kept);

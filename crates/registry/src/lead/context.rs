@@ -10,7 +10,7 @@ use crate::{
     fellows::{Fellow, Fellows},
     lead::ended::EndedTerms,
     starvation::Starvation,
-    state::{Command, State},
+    state::{Command, Leap, State},
     witnesses::Witnessing,
 };
 
@@ -56,10 +56,21 @@ impl Context<'_> {
             return None;
         }
         let id = self.group.propose(wire::encode(command)).ok()?;
+        self.foretell(command);
+        Some(id)
+    }
+
+    /// Unlike other proposals, it can't wait until this replica has committed in its term.
+    pub fn bridge_gap(&mut self, leap: Leap) {
+        let command = Command::Gap(leap);
+        self.group.bridge_gap(wire::encode(&command));
+        self.foretell(&command);
+    }
+
+    fn foretell(&mut self, command: &Command) {
         let state = self.group.machine();
         if !state.witnesses().is_empty() {
             self.witnessing.forecast.note_proposal(state, command);
         }
-        Some(id)
     }
 }

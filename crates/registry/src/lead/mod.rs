@@ -35,6 +35,7 @@ use kedge_core::{
     ids::{Hash, IncarnationId, NodeId, Nonce},
     view::{SecretState, SlotState},
 };
+use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rotation::Rotation;
 use terms::Terms;
@@ -99,6 +100,16 @@ impl Registry {
             act(&mut leader, &mut self.context());
             self.leader = Some(leader);
         }
+    }
+
+    pub(crate) fn bridge_gap(&mut self) {
+        let mut rng = ChaCha20Rng::from_rng(&mut self.rng);
+        if let Some((leap, _)) = new_branch(&self.context(), &mut rng) {
+            tracing::warn!("most registry slots were away, so the key nodes are asked");
+            self.context().bridge_gap(leap);
+        }
+        // † What a recovery has heard of the key nodes is from before the gap.
+        (self.leader.iter_mut()).for_each(|it| it.inquiry = None);
     }
 
     pub(crate) fn count_time(&mut self) {

@@ -51,6 +51,9 @@ pub(crate) struct Descent {
     /// See [`State::has_passed_over`].
     #[serde(with = "kedge_core::format::since_6")]
     pub passed_over: BTreeSet<NodeId>,
+    /// Whether only gaps, and no cold start, have put the branch on probation.
+    #[serde(with = "kedge_core::format::since_7")]
+    pub is_after_gap: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -132,6 +135,25 @@ impl State {
         if !self.needs_branch(Some(leap.group)) {
             return;
         }
+        self.descent.is_after_gap = false;
+        self.begin_in_doubt(leap, cause);
+    }
+
+    /// † Its own log is whole, but the admins may have declared this group dead, and gone on without it.
+    pub(super) fn bridge_gap(&mut self, leap: Leap) {
+        // † They stand in for the roll call, and would tell of that other group.
+        self.claim_anew();
+        if !self.is_open() || self.needs_branch(Some(leap.group)) {
+            return;
+        }
+        // † A cold start's roll call must not be cut short.
+        self.descent.is_after_gap |= !self.is_on_probation();
+        // It has seen this term end, so no member's stored blocks need be proposed again.
+        self.begin_term(None);
+        self.begin_in_doubt(leap, Cause::ColdStart);
+    }
+
+    fn begin_in_doubt(&mut self, leap: Leap, cause: Cause) {
         if !self.view.secret.is_anchored() {
             self.descent.group = Some(leap.group);
             // † A history that the disks have lost may have anchored the claimed secret, and gone on to write.
@@ -192,6 +214,7 @@ impl State {
             self.descent.words.clear();
             self.descent.heirs = None;
             self.descent.passed_over.clear();
+            self.descent.is_after_gap = false;
         }
     }
 

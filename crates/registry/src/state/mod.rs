@@ -190,6 +190,8 @@ pub(crate) enum Command {
     /// It also drops those that have expired.
     EndTokens(Vec<Ending>),
     Witness(WitnessStep),
+    /// The group goes on after a time in which most of its slots had no process.
+    Gap(Leap),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -333,6 +335,7 @@ impl State {
             Command::Object(node, seen) => self.object(node, seen),
             Command::Migrate(leap, cause) => self.migrate(leap, cause),
             Command::Witness(step) => self.take_witness_step(step),
+            Command::Gap(leap) => self.with_new_numbers(|it| it.bridge_gap(leap)),
             _ if !self.is_open() => {}
             Command::Branch(leap, cause) => self.with_new_numbers(|it| it.start_group(leap, cause)),
             Command::Term { after, sequencer } => self.grant(after, sequencer),
@@ -403,6 +406,10 @@ impl StateMachine for State {
 
     fn knows_duty(&self) -> bool {
         self.view.format >= Format::V7
+    }
+
+    fn is_witnessed(&self) -> bool {
+        self.witnesses().are_in_force()
     }
 
     fn snapshot(&self) -> Vec<u8> {

@@ -117,14 +117,19 @@ impl State {
         if self.witnesses().is_empty() && self.witnessed == Witnessed::default() {
             return;
         }
-        let (are_in_force, it) = (self.witnesses().are_in_force(), &mut self.witnessed);
         // † Any new group may have begun from old disks.
-        if std::mem::replace(&mut it.group, position.group()) != position.group() {
-            (it.has_claim, it.is_confirmed, it.were_in_force) = (false, false, are_in_force);
+        if std::mem::replace(&mut self.witnessed.group, position.group()) != position.group() {
+            self.claim_anew();
         }
+        let it = &mut self.witnessed;
         if it.has_claim {
             (it.rank.term, it.rank.index) = (position.term, position.index);
         }
+    }
+
+    pub(super) fn claim_anew(&mut self) {
+        let (are_in_force, it) = (self.witnesses().are_in_force(), &mut self.witnessed);
+        (it.has_claim, it.is_confirmed, it.were_in_force) = (false, false, are_in_force);
     }
 
     /// After each command.

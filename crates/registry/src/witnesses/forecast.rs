@@ -31,6 +31,7 @@ impl Forecast {
             Command::Order(_)
             | Command::Generation(..)
             | Command::Witness(_)
+            | Command::Gap(_)
             | Command::Resume(_) => {
                 self.queued.get_or_insert_default().has_order = true;
                 return;
