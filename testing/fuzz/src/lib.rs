@@ -45,6 +45,7 @@ targets! {
     messages::blocks from block_seeds,
     messages::frames from frame_seeds,
     datagrams::datagrams from datagram_seeds,
+    datagrams::opening from opening_seeds,
     registry::stranger from stranger_seeds,
     registry::registry_log from log_seeds,
     witness::witness from witness_seeds,

@@ -11,11 +11,12 @@
 //!
 //! Invariants: no number seals two datagrams under one key, and none is opened twice.
 
+pub mod opening;
 pub mod pacer;
 pub mod sieve;
 pub mod sounder;
 
-use std::{borrow::Cow, time::Duration};
+use std::{borrow::Cow, net::IpAddr, time::Duration};
 
 use crate::{
     crypto::{Cipher, SecretKey},
@@ -126,6 +127,15 @@ impl Session {
             opened: Window::default(),
             unfinished: Vec::new(),
         }
+    }
+
+    /// `export` is a TLS connection's exporter, which takes a buffer and a label.
+    pub fn export<E>(
+        export: impl FnOnce(Exported, &'static [u8]) -> Result<Exported, E>,
+        side: Side,
+    ) -> Result<Self, E> {
+        let exported = zeroize::Zeroizing::new(export([0; _], EXPORTER_LABEL)?);
+        Ok(Self::new(&exported, side))
     }
 
     /// [Fetches](warm) their keys.
@@ -275,6 +285,12 @@ pub fn session_of(datagram: &[u8]) -> Option<SessionId> {
 
 pub fn reset(session: SessionId) -> [u8; ID_BYTES] {
     session.to_le_bytes()
+}
+
+/// What a node sends to an address, to learn whether a client hears there. Not for a port, which a NAT may change at any time.
+pub fn token(key: &SecretKey, id: SessionId, address: IpAddr) -> u64 {
+    let token = key.subkey("kedge token", format!("{id} {address}").as_bytes());
+    u64::from_le_bytes(*token.expose().first_chunk().expect("it is long enough"))
 }
 
 /// How many derives are among these frames, if a node should drop them all after this wait in one of its
