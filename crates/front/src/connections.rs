@@ -57,7 +57,7 @@ const SEARCHED_AT_ONCE: usize = 128;
 
 pub struct Connections {
     pub lane: Arc<Lane>,
-    tls: Arc<Tls>,
+    pub tls: Arc<Tls>,
     sessions: Arc<Sessions>,
     door: Door,
     core_wait: Mutex<Option<CoreWait>>,
@@ -229,7 +229,7 @@ impl Connections {
     }
 
     /// Fails with `ResourceBusy` if the caller is turned away.
-    async fn turn(&self, id: u64, from: IpAddr, hello: Option<Hello>) -> io::Result<()> {
+    pub async fn turn_at_the_door(&self, from: IpAddr, hello: Option<Hello>) -> io::Result<()> {
         let need = match hello.map_or(Need::Only, |hello| hello.need()) {
             // The kernel has chosen already, and has probably ignored this caller's other dials.
             Need::Extra if self.lane.rush().ignored_percent > 0 => Need::Only,
@@ -241,6 +241,11 @@ impl Connections {
             self.lane.meters.dials_turned_away.fetch_add(1, Relaxed);
             return Err(io::ErrorKind::ResourceBusy.into());
         }
+        Ok(())
+    }
+
+    async fn turn(&self, id: u64, from: IpAddr, hello: Option<Hello>) -> io::Result<()> {
+        self.turn_at_the_door(from, hello).await?;
         let mut handshakes = self.handshakes.lock();
         if let Some(task) = handshakes.waiting.remove(&id) {
             handshakes.begun.insert(id, task);

@@ -121,6 +121,7 @@ impl Front {
             let thread = thread::Builder::new().name(format!("front-{index}"));
             thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
         }
+        udp.take_openings(&threads, &datagrams);
         let front = Self {
             service,
             tls,

@@ -1,5 +1,7 @@
 //! The client port's handshake: TLS 1.3 with a client certificate, and no resumption.
 
+mod flights;
+
 use std::{
     fmt, io,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
@@ -33,6 +35,7 @@ use tokio::{
 };
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake, server::TlsStream};
 
+pub use self::flights::{Finished, Greeting, Welcomed};
 use crate::{
     certificates::Certificates,
     http1, http2, identity, login,
@@ -91,16 +94,7 @@ impl Tls {
         let mut hello = start.client_hello().alpn().and_then(Hello::read);
         let pinned = start.client_hello().alpn().and_then(pin_among);
         start.io.awaits_turn = true;
-        let turn = async {
-            let is_at_beat = match hello {
-                Some(hello) => self.newcomers.gather(hello.need, lane).await,
-                None => false,
-            };
-            let begin_lease = || Some(lane.begin_lease(hello?.nonce?));
-            // A beat has one round however many join it. Any other round is only for a caller that gets in.
-            let leasing = is_at_beat.then(begin_lease).flatten();
-            turn(hello).await.map(|()| leasing.or_else(begin_lease))
-        };
+        let turn = self.take_turn(hello, turn, lane);
         let mut leasing = tokio::select! {
             biased;
             () = start.io.closed() => {
@@ -111,30 +105,14 @@ impl Tls {
             leasing = turn => leasing?,
         };
         start.io.awaits_turn = false;
-        let provider = self.provider_for(&start.client_hello());
-        let gate = &lane.service.gate;
-        let may_refuse =
-            gate.is_informed_at(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
-        let policy = gate
-            .standing()
-            .view
-            .as_ref()
-            .map(|view| view.policy.clone());
-        let verifier = Arc::new(Verifier {
-            policy: policy.unwrap_or_else(|| self.first_policy.clone()),
-            registry_ca: self.registry_ca.clone(),
-            time_ms: gate.time_ms(),
-            may_refuse,
-            algorithms: provider.signature_verification_algorithms,
-            caller: OnceLock::new(),
-        });
+        let verifier = self.verifier(&start.client_hello(), lane);
         let is_login = (start.client_hello().alpn()).is_some_and(|it| it.eq([LOGIN_ALPN]));
-        // A configuration for each connection, since that is how a verifier can say whom it saw.
         let (judge, protocols): (Arc<dyn ClientCertVerifier>, &[_]) = match is_login {
             true => (Arc::new(NoClientAuth), &[LOGIN_ALPN]),
             false => (verifier.clone(), &[frames::ALPN, http2::ALPN, http1::ALPN]),
         };
-        let mut stream = Box::new(self.shake_hands(start, judge, protocols, lane).await?);
+        let config = self.config(&start.client_hello(), judge, protocols, lane)?;
+        let mut stream = Box::new(start.into_stream(config).await?);
         if is_login {
             match Box::pin(login::serve(&mut stream, from, lane, &self.newcomers)).await? {
                 Some(staying) if Box::pin(verifier.knows_holder(&mut stream)).await => {
@@ -144,7 +122,7 @@ impl Tls {
             }
         }
         let Some(mut caller) = verifier.caller.get().cloned() else {
-            Box::pin(unjudged::turn_away(stream, refuges(gate))).await?;
+            Box::pin(unjudged::turn_away(stream, refuges(&lane.service.gate))).await?;
             return Ok(None);
         };
         caller.pin(pinned);
@@ -172,21 +150,55 @@ impl Tls {
         start: StartHandshake<S>,
         lane: &Lane,
     ) -> io::Result<TlsStream<S>> {
-        (self.shake_hands(start, Arc::new(NoClientAuth), &[http1::ALPN], lane)).await
+        let anyone = Arc::new(NoClientAuth);
+        let config = self.config(&start.client_hello(), anyone, &[http1::ALPN], lane)?;
+        start.into_stream(config).await
     }
 
-    async fn shake_hands<S: AsyncRead + AsyncWrite + Unpin>(
+    /// Returns a new library client's first lease, begun.
+    async fn take_turn(
         &self,
-        start: StartHandshake<S>,
+        hello: Option<Hello>,
+        turn: impl AsyncFnOnce(Option<Hello>) -> io::Result<()>,
+        lane: &Lane,
+    ) -> io::Result<Option<Leasing>> {
+        let is_at_beat = match hello {
+            Some(hello) => self.newcomers.gather(hello.need, lane).await,
+            None => false,
+        };
+        let begin_lease = || Some(lane.begin_lease(hello?.nonce?));
+        // A beat has one round however many join it. Any other round is only for a caller that gets in.
+        let leasing = is_at_beat.then(begin_lease).flatten();
+        turn(hello).await.map(|()| leasing.or_else(begin_lease))
+    }
+
+    fn verifier(&self, hello: &ClientHello<'_>, lane: &Lane) -> Arc<Verifier> {
+        let gate = &lane.service.gate;
+        let may_refuse =
+            gate.is_informed_at(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        let policy = (gate.standing().view.as_ref()).map(|view| view.policy.clone());
+        Arc::new(Verifier {
+            policy: policy.unwrap_or_else(|| self.first_policy.clone()),
+            registry_ca: self.registry_ca.clone(),
+            time_ms: gate.time_ms(),
+            may_refuse,
+            algorithms: self.provider_for(hello).signature_verification_algorithms,
+            caller: OnceLock::new(),
+        })
+    }
+
+    /// One for each handshake, since that is how a verifier can say whom it saw.
+    fn config(
+        &self,
+        hello: &ClientHello<'_>,
         verifier: Arc<dyn ClientCertVerifier>,
         protocols: &[&[u8]],
         lane: &Lane,
-    ) -> io::Result<TlsStream<S>> {
+    ) -> io::Result<Arc<ServerConfig>> {
         let view = lane.service.gate.standing().view.clone();
         let retired_below = view.map_or(0, |it| it.policy.custody.roots.retired_below);
-        let certificate = (self.certificates).choose(&start.client_hello(), retired_below);
-        let provider = self.provider_for(&start.client_hello()).clone();
-        let mut config = ServerConfig::builder_with_provider(provider)
+        let certificate = self.certificates.choose(hello, retired_below);
+        let mut config = ServerConfig::builder_with_provider(self.provider_for(hello).clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(io::Error::other)?
             .with_client_cert_verifier(verifier)
@@ -195,7 +207,7 @@ impl Tls {
         // A resumed session would skip the verifier.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        start.into_stream(Arc::new(config)).await
+        Ok(Arc::new(config))
     }
 
     /// rustls takes the strongest group that both have. Given P-384, it would send most clients back

@@ -8,6 +8,7 @@
 
 mod beat;
 mod call_back;
+mod openings;
 mod reader;
 mod sessions;
 mod socket;
@@ -31,7 +32,7 @@ use kedge_core::{
     crypto::SecretKey,
     error::Code,
     frames::datagram::{
-        self, Message, SessionId, Unopened,
+        self, Message, SessionId, Unopened, opening,
         pacer::{Arrival, Pacer},
         sieve::{
             Sieve,
@@ -53,6 +54,7 @@ pub use self::beat::{Beat, is_crowd};
 pub use self::sessions::Sessions;
 use self::{
     beat::Beats,
+    openings::Openings,
     sessions::{Remote, SHARDS},
     socket::{Batch, Route, Socket},
     soundings::Network,
@@ -61,6 +63,7 @@ use self::{
 use crate::{
     connections::{DERIVE_SUM_SECONDS, must_go},
     framed::Answers,
+    tls::Greeting,
 };
 
 /// What all threads have in common.
@@ -83,6 +86,7 @@ pub struct Port {
     /// Of the datagrams that belong to no session.
     junk: Mutex<Pace>,
     token_key: SecretKey,
+    openings: Openings,
 }
 
 /// One thread's part.
@@ -110,6 +114,7 @@ impl Port {
             spared: Mutex::default(),
             junk: Mutex::default(),
             token_key: SecretKey::random(&mut rand::rng()),
+            openings: Openings::new(),
         }))
     }
 
@@ -209,12 +214,15 @@ impl Datagrams {
         sieve: &Sieve,
         network: &mut Network,
     ) -> Option<()> {
-        let (id, datagram_bytes) = (datagram::session_of(datagram)?, datagram.len());
         let route = Route {
             socket: self.port.socket.clone(),
             to: arrival.addr,
             from: arrival.dst_ip,
         };
+        if opening::is_opening(datagram) {
+            return self.take_opening(datagram, route, waited, sieve);
+        }
+        let (id, datagram_bytes) = (datagram::session_of(datagram)?, datagram.len());
         let Some(shared) = self.port.sessions.get(id) else {
             self.port.junk.lock().note(self.lane.seconds());
             // Anyone can send these, so they get no time that clients are waiting for.
@@ -275,6 +283,7 @@ impl Datagrams {
             let answer = answer(
                 shared.clone(),
                 (frames.into(), held),
+                None,
                 arrival,
                 (self.port.clone(), self.beats.clone()),
             );
@@ -299,11 +308,8 @@ impl Datagrams {
         Some(())
     }
 
-    /// Not for a port, which a NAT may change at any time.
     fn token(&self, session: SessionId, address: IpAddr) -> u64 {
-        let asker = format!("{session} {address}");
-        let token = self.port.token_key.subkey("kedge token", asker.as_bytes());
-        u64::from_le_bytes(*token.expose().first_chunk().expect("it is long enough"))
+        datagram::token(&self.port.token_key, session, address)
     }
 
     /// Comes to each session once for each sum of its derives. As for connections, this is only tidiness.
@@ -311,6 +317,7 @@ impl Datagrams {
         let parts = self.shards.len().div_ceil(DERIVE_SUM_SECONDS as usize);
         for shards in self.shards.chunks(parts).cycle() {
             sleep(Lane::TICK).await;
+            self.port.expire_openings();
             for &shard in shards {
                 self.port.sessions.retain(shard, |remote| {
                     remote.client.record_derives();
@@ -324,9 +331,11 @@ impl Datagrams {
     }
 }
 
+/// With a greeting, these are an opening's first frames.
 async fn answer(
     remote: Arc<Mutex<Remote>>,
     (frames, held): (Vec<u8>, Held),
+    greeting: Option<Box<Greeting>>,
     mut arrival: Arrival,
     (port, beats): (Arc<Port>, Arc<Beats>),
 ) {
@@ -334,10 +343,13 @@ async fn answer(
     let queued = step.began.saturating_duration_since(step.woken);
     arrival.waited += queued;
     let came = port.now();
-    let mut answers = Answers::without_watches(&client);
+    let (mut answers, is_first) = (Answers::without_watches(&client), greeting.is_some());
+    if let Some(greeting) = greeting {
+        answers.greet(Some(greeting.hello), greeting.leasing);
+    }
     {
         let mut remote = remote.lock();
-        if port.drops(&mut remote, &frames, queued, arrival) {
+        if !is_first && port.drops(&mut remote, &frames, queued, arrival) {
             return;
         }
         answers.stated_ms = remote.stated_ms;
@@ -361,8 +373,8 @@ async fn answer(
         has_sent = true;
     }
     drop((frames, held));
-    // Hints alone are not worth a packet, so they wait for the first answer.
-    if has_sent || answers.out.len() > hints {
+    // Hints alone are not worth a packet, so they wait for the first answer, unless the client would repeat its finish meanwhile.
+    if has_sent || is_first || answers.out.len() > hints {
         send(&mut answers);
     }
     if let Some(beat) = beats.of(&answers, &client.lane) {

@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use kedge_core::{
     frames::datagram::{
-        self, EXPORTER_LABEL, Message, Session, SessionId, Side, pacer::Place, sieve::spared::Pace,
-        sounder::Way,
+        self, Message, Session, SessionId, Side, pacer::Place, sieve::spared::Pace, sounder::Way,
     },
     warm,
 };
@@ -53,9 +52,20 @@ impl Sessions {
     /// Nothing is said of it. A client that knows of sessions exports the same keys, and tries them.
     pub fn offer(self: &Arc<Self>, stream: &Stream, client: &Arc<Client>) -> Option<Offer> {
         let tls = stream.get_ref().1;
-        let exported = tls.export_keying_material([0; _], EXPORTER_LABEL, None);
-        let exported = zeroize::Zeroizing::new(exported.ok()?);
-        let session = Session::new(&exported, Side::Node);
+        let export = |keys, label| tls.export_keying_material(keys, label, None);
+        let session = Session::export(export, Side::Node).ok()?;
+        let id = session.id;
+        self.add(session, client.clone(), None)?;
+        Some(Offer(self.clone(), id))
+    }
+
+    /// Only an opening's has a route from the start. `None` if its id is taken.
+    pub fn add(
+        &self,
+        session: Session,
+        client: Arc<Client>,
+        route: Option<Route>,
+    ) -> Option<Arc<Mutex<Remote>>> {
         let id = session.id;
         let mut shard = self.shard(id).lock();
         if shard.contains_key(&id) {
@@ -63,17 +73,16 @@ impl Sessions {
         }
         let remote = Remote {
             session,
-            client: client.clone(),
-            route: None,
+            client,
+            has_connection: route.is_none(),
+            route,
             unfinished: None,
-            has_connection: true,
             stated_ms: 0,
             pace: Pace::default(),
             place: Place::default(),
             way: Way::default(),
         };
-        shard.insert(id, Arc::new(remote.into()));
-        Some(Offer(self.clone(), id))
+        Some(shard.entry(id).or_insert(Arc::new(remote.into())).clone())
     }
 
     pub fn get(&self, id: SessionId) -> Option<Arc<Mutex<Remote>>> {

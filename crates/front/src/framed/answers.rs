@@ -11,6 +11,7 @@ use kedge_core::{
     error::{Code, Error},
     format::Format,
     frames::{self, FrameError, Read, Reply, ReplyFrame, Request, RequestFrame, datagram::pacer},
+    hello::Hello,
     query::Query,
     trace::RequestId,
 };
@@ -45,7 +46,7 @@ pub struct Answers<'a> {
     /// Set by anything but a ping.
     pub was_used: bool,
     pub stated_ms: u16,
-    pub(super) wants_hints: bool,
+    wants_hints: bool,
     /// Whether such requests have had to wait. Leases are neither.
     pub has_read: bool,
     pub has_write: bool,
@@ -103,8 +104,8 @@ impl Asked {
 }
 
 impl<'a> Answers<'a> {
-    pub fn new(client: &'a Arc<Client>, leasing: Option<Leasing>) -> Self {
-        let mut answers = Self {
+    pub fn new(client: &'a Arc<Client>) -> Self {
+        Self {
             out: Vec::new(),
             held: Vec::new(),
             pending: Pending::NONE,
@@ -119,13 +120,19 @@ impl<'a> Answers<'a> {
             client,
             watches: HashMap::new(),
             key: Vec::new(),
-            leasing,
+            leasing: None,
             request_id: None,
-        };
-        if answers.leasing.is_some() {
-            answers.reply(0, Reply::Directions(client.directions()));
         }
-        answers
+    }
+
+    /// What a client is told before its first answer.
+    pub fn greet(&mut self, hello: Option<Hello>, leasing: Option<Leasing>) {
+        let client = self.client;
+        (self.wants_hints, self.leasing) = (hello.is_some_and(|it| it.wants_hints), leasing);
+        if self.leasing.is_some() {
+            self.reply(0, Reply::Directions(client.directions()));
+        }
+        self.hint(0, Reply::Status(client.caller.app.as_str()));
     }
 
     /// For datagrams, in which nothing would hold back the changes that a client does not read.
@@ -133,7 +140,7 @@ impl<'a> Answers<'a> {
         Self {
             takes_watches: false,
             out: Vec::with_capacity(SHORT_REPLY_BYTES),
-            ..Self::new(client, None)
+            ..Self::new(client)
         }
     }
 

@@ -37,13 +37,11 @@ pub async fn serve(
     let mut connection = Connection {
         stream,
         input: Vec::new(),
-        answers: Answers::new(&client, leasing),
+        answers: Answers::new(&client),
         client: &client,
         usage,
     };
-    let app = Reply::Status(client.caller.app.as_str());
-    connection.answers.wants_hints = hello.is_some_and(|it| it.wants_hints);
-    connection.answers.hint(0, app);
+    connection.answers.greet(hello, leasing);
     if connection.run().await.is_ok() {
         listen::linger(connection.stream).await;
     }

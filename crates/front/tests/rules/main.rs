@@ -9,6 +9,7 @@ mod logins;
 mod marks;
 mod memory;
 mod old_clients;
+mod openings;
 mod parked;
 mod trails;
 mod truth;
@@ -427,6 +428,12 @@ impl Port {
 
     /// Nothing is sent yet.
     fn connect(&self, protocols: Vec<Vec<u8>>) -> StreamOwned<ClientConnection, TcpStream> {
+        let socket = TcpStream::connect(self.address).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        StreamOwned::new(self.tls(protocols), socket)
+    }
+
+    fn tls(&self, protocols: Vec<Vec<u8>>) -> ClientConnection {
         let mut roots = RootCertStore::empty();
         roots.add(self.ca.der().clone()).unwrap();
         let provider = CryptoProvider {
@@ -439,10 +446,7 @@ impl Port {
             .with_root_certificates(roots)
             .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(self.credential.clone())));
         let name = "localhost".try_into().unwrap();
-        let tls = ClientConnection::new_with_alpn(config.into(), name, protocols).unwrap();
-        let socket = TcpStream::connect(self.address).unwrap();
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        StreamOwned::new(tls, socket)
+        ClientConnection::new_with_alpn(config.into(), name, protocols).unwrap()
     }
 
     /// The lines of the answer, on a new connection.
