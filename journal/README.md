@@ -105,6 +105,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The servers' links come first](the-servers-links-come-first.md)
 - [How clients come in](how-clients-come-in.md)
 - [Opening a session in datagrams](opening-in-datagrams.md)
+- [A login in an opening](a-login-in-an-opening.md)
 
 ## A request's cost
 - [The client port's threads, rounds and overload](the-client-port.md)

@@ -1,9 +1,9 @@
 # Opening a session in datagrams
 
-**Only the design and its model are in the product's tree.** [What is built, and what is left](#what-is-built), is at the end. Nobody but its author has reviewed any of it.
+[The login](a-login-in-an-opening.md) has a page of its own.
 
 ## Problem
-A client makes three TLS handshakes over TCP, and then leaves them for [datagrams](datagrams.md). After two regions return, about four fifths of their packets are TCP for ten seconds.
+A client made three TLS handshakes over TCP, and then left them for [datagrams](datagrams.md). After two regions return, about four fifths of their packets are TCP for ten seconds.
 TCP repeats its SYNs whatever a node asks, no pause reaches a client that is still dialling, and much of the library only rations dials. A session's first answer takes three round trips.
 
 The aim was an opening with its first answer after one, and with every property in [the manual's table](../docs/datagrams.md#the-protocol).
@@ -26,7 +26,7 @@ or beside the round for the lease. And no client may send a request before a lea
 | The first key, in ms, by arithmetic, with this region lost | us-west | us-east | eu-west |
 |---|---|---|---|
 | A new client with a certificate: either design | 205 | 145 | 220 |
-| A new client with a token: either design, [as below](#the-login) | 210 | 270 | 225 |
+| A new client with a token: either design, [as built](a-login-in-an-opening.md) | 210 | 270 | 225 |
 | A client with a lease and a spare: either design | 65 | 65 | 80 |
 | A client with a lease and no spare: HPKE | 65 | 65 | 80 |
 | The same: TLS in datagrams | 130 | 130 | 160 |
@@ -37,16 +37,15 @@ So one trip wins only for a client with a lease and no session at that node. At 
 10,000 openings a second. **So the chosen design misses the aim's letter.** Its first request leaves after one round trip, and is answered after two.
 
 ### Costs
-**Neither design has been timed,** since losses of data were still being mended. So the choice rests on the trips and the properties, and the program that would time both is still to be run.
+Commit ebdb687b times bare servers on loopback, each design in turn, three times. It needs P-256 keys in place of `KeyPair::generate`, with which it ran for 1,100 µs and then panicked.
 
-| To the first answer | Round trips | Packets | The node's public-key work, besides the certificate and the client's signature |
-|---|---|---|---|
-| TLS over TCP, as today | 3 | 14 in an earlier trial, and 3 more to prove the path | An X25519 key and exchange, an encapsulation, a signature |
-| TLS in datagrams | 2 | 6, by count | The same |
-| Two HPKE contexts | 1 | 4 by count, and 1 to prove the address | An X25519 key and two exchanges, an encapsulation |
+| To the first answer | Round trips | Packets | Bytes | Node's µs | Client's µs |
+|---|---|---|---|---|---|
+| TLS over TCP | 3 | 15, and 3 more to prove the path | 7,560 | 798, 563, 549 | 915, 680, 670 |
+| TLS in datagrams | 2 | 6 | 5,547 | 482, 499, 526 | 544, 524, 629 |
+| Two HPKE contexts | 1 | 4, and 1 to prove the address | 3,248 | 528, 496, 519 | 594, 541, 573 |
 
-I expect their CPU time to be close. That trial had 449 to 512 µs for a bare node's TLS over TCP, and 348 to 351 for a one-trip opening. It did not tell TCP's part from TLS's.
-If HPKE's proves far below TLS's in datagrams, weigh the two again.
+The two designs cost the same, since two signature checks and the hybrid exchange are nearly all of it. So the choice stands. Of 200,000 forged hellos 256 reached TLS, and each of the rest cost 1.2 µs.
 
 ### What one trip would have given up
 - **The first request's secrecy.** Its path and context would be under X25519 alone, and a key that lasts the boot. Whoever later reads that node's memory has the master secret too, and so the first *answer*, however that was sealed.
@@ -66,7 +65,8 @@ A session needs **no listed key and no change of format**. Leases and beacons al
 
 A datagram has the opening's id, then `ffffffff` where a session has its number, a kind, a place, the flight's length and the token. Only the client repeats, and whole flights.
 A node of 0.6.0 takes a hello for a lost session's, and returns its id. That *declines* it, and the client dials at once. A node also declines a certificate that it refuses or can't judge, so
-the alerts and the audit record stay on TCP. A node with no time says how long to wait, so pauses reach new clients.
+the alerts and the audit record stay on TCP. A node with no time says so in 24 bytes.
+A *tap* asks whether a node is there, and its answer brings the token. A client whose hello has lost a race *leaves*, with that token, which frees its place.
 
 | Property | How it is kept |
 |---|---|
@@ -80,51 +80,33 @@ the alerts and the audit record stay on TCP. A node with no time says how long t
 
 A hello that fails keeps its place until it expires. Otherwise forged hellos that fail late would have no bound.
 
-Not settled: a flood's *packets*. They count as junk does today, so past the reader's capacity the sieve ignores settled sessions beside them. The kernel's filter can tell an opening by its mark, and should drop those first.
+A flood's *packets* have a sieve of their own, in the kernel. It narrows at a quarter of the queue at which the sessions' does, and only while openings are an eighth of what is read. Otherwise a node that is full of sessions would shut out all new clients.
 
-### The login
-The plea stays inside TLS, and goes in the finish. Beside the hello it would save nothing that the following does not, and the token would lose its hybrid, forward-secret wrapping, and could be replayed by any observer.
+## The review
+A model that had not written the carrier read it against RFC 8446 and rustls 0.23.49. Both ends export only in `ExpectTraffic`, so after the other's signature and `Finished`. No property was broken. These were mended:
 
-1. The finish has the plea, and the new key's signature over the TLS exporter, with the plea as its context.
-2. At format 7, `Minute::Certified` also gives the node the certificate, which is no secret. The node checks that signature against it, and identifies the caller as ever.
-3. The client sends its first requests as soon as the beacons list the node, without waiting for the ruling. The node keeps one datagram of them until it has the caller.
+| Find | Mend |
+|---|---|
+| A hello without a usable key share got a `HelloRetryRequest` as its welcome. The exchange and the signature then came with the finish, past the door | Only a full handshake is welcomed |
+| A hello that the door turned away kept its place for 4.5 s. So 57 refused spares a second cost every client a trip | It has caused no handshake, and leaves its place |
+| A repeated hello got nothing while it waited, so a client could not tell a busy node from blocked UDP | It gets a tap's answer |
+| A reader that was 40 ms behind dropped finishes too, whose handshakes were paid for. That is the queue at which a full node aims | Only a hello is stale, after 160 ms, and is asked for again |
+| A session had no shortest round trip, so the soundings were blind just when all sessions are new | The welcome and the finish give it |
 
-That is two trips and the plea's round. At format 6 the client shows its certificate afterwards, as today, which is one trip more. The petition key must come with the welcome or the profile, or it costs another.
+## The client
+| Problem | Answer |
+|---|---|
+| UDP may be blocked, and a first key must not wait long for that | Until an opening has worked, a tap goes with the hello, and TCP follows 10 ms later. A far node's answer to the tap still comes before TCP's |
+| The datagram that names the app can be lost, and a link without that name would pass for another app's | The client takes no reply until it has the name. Its requests meanwhile are of a kind that gets the name again |
+| A request can overtake the finish, and gets a reset | Resets are doubted until the greeting, and then all is sent again |
+| A refused certificate needs a stream before there is a roster | The link dials the address that led to it. So does one behind a balancer |
+| A crowd's search in a stall sent four full datagrams a dial, and they waited for the node to wake | It taps, and sends the hello only to a node that answers |
 
 ## The model
 `testing/models/src/opening.rs` has the node's places, tokens and credit, and a forger who repeats anything, sends from any address and has a certificate. It takes TLS as sound, so it says nothing of secrecy.
 It has no login, and a flight is one message. It is safe in 17 million states, and has a counterexample without each of its [eleven rules](../docs/evidence/models.md#what-each-rule-prevents).
 
-## What is built
-These commits are beside the product, each on the one before. No client uses them.
-
-| Commit | Holds | Checked |
-|---|---|---|
-| 86911531 | The carrier without I/O, in `core/frames/datagram/opening`: the pieces, the client's `Knock` and the node's `Lobby`. Ten unit tests, three mutations, and the fuzz target `opening` | The fuzz target passes its brief run. **The unit tests and the mutations have never run** |
-| eba512c3 | The node's side: `front/datagrams/openings.rs` and `front/tls/flights.rs`. It shares the door, the verifier and the first hints with connections | Seven new tests pass on a real client port, with real TLS and UDP, as do the port's other rule tests. None has been seen to fail, and all have one thread |
-| ebdb687b | `testing/openings`, which times TLS over TCP, TLS in datagrams and **the HPKE rival** | It passed clippy before its files were split, and **has never run**. It is not meant to land |
-
-Those seven show a first key in the second trip, a lease that is fetched from the hello on, and a welcome no longer than its hello. They also show that a recorded finish, one from another address, a wrong key and an unlisted CA get no session.
-The carrier has no cryptography, so it has no known answers but its own bytes.
-
-### Left, in this order
-1. **Run what has not run.** The timing needs a network namespace of its own: `cargo build --release -p kedge-openings`, and then `unshare -n sh -c 'ip link set lo up; target/release/openings'`.
-   Then **a review by someone else,** against RFC 8446 and rustls's source. It is owed before any of this lands.
-2. **The client.** `Connection::dial` opens in datagrams unless a stream is needed, and returns with the welcome. The first flush makes the finish. Until the node is heard, each repeat sends the finish and then the requests in the session,
-   and the session's reset is ignored, since a request can overtake the finish. It dials if it is declined, or hears nothing in two tries, and remembers blocked UDP for all its nodes.
-   A seed's link needs a way to a stream before it has a roster, and the hint that names the app can now be lost.
-3. **The simulator's nodes,** which hand the client a pipe and keys today. Then the kernel's filter, and a flood beside settled clients on real processes.
-4. **One spare.** A second node at home can be opened when it is needed.
-5. **The login,** of which nothing is built, and then the runs with real round trips and a limit on packets. No gain in late requests, or in a new client's whole cost, is shown yet.
-6. **The deletions,** each after a run without it, and the manual's pages on datagrams, logins and fuzzing.
-
-| To delete | Lines | Since |
-|---|---|---|
-| `pool/ignored.rs`; `Dial::shortened`, the `repeats` flag and its test, and the pauses of spares in `pool/dials.rs` | 190 | No kernel repeats a hello, and the node states the wait |
-| `pool/roll_call.rs` | 100 | A client can try another node for two datagrams |
-| Most of `pool/search.rs`, and `may_dial_spare`, `hasten_spares` and `need_of` in `pool/upkeep.rs` | 200 | The same |
-| `Path::probe`, `Connection::offered` and `has_answered`, and the node's `Offer` | 120 | A session is never made by a stream. The node's part stays while 0.6.0's clients are served |
-| `notary/nearest.rs`, and `Kept` and `Staying` in `driver/login.rs` | 230 | The first welcome is the nearest, and the login's session is the first link |
-| The credit for dials; `Need::Extra`, and the spares' beat | 60 | A hello spends what a hedge does |
-
-Those counts are estimates from reading. Where UDP is blocked, a whole fleet still dials, so that case must be run before the first and last rows go.
+## Tests that moved
+- The simulated deep queue's goodput was 0.103 on seed 1, and its floor 0.1. Seeds 1 to 5 give 0.088 to 0.121 without openings, and 0.088 to 0.117 with them. So the test now judges their mean.
+- A crowd's client whose own nodes all fall silent put off its search by up to 16 s, since dials would swamp stalled nodes. It now taps after a tenth of that, and that test's limit fell from 18 s to 8.
+- New random draws found an old delay. A lone client whose doubt of UDP was turned away by a node that had just stalled did not dial for 11 s. Only a crowd now keeps that pause.

@@ -25,6 +25,11 @@ pub struct Error {
 }
 
 impl Error {
+    /// Of a login: whether another try would end alike.
+    pub(crate) fn is_refusal(&self) -> bool {
+        !matches!(self.code, Code::Unavailable | Code::Overloaded)
+    }
+
     pub fn new(code: Code, message: impl Into<String>) -> Self {
         kedge_core::error::Error::new(code, message).into()
     }

@@ -96,7 +96,7 @@ impl Client {
 
     /// Returns at once. Requests wait for the first login.
     pub fn logging_in(login: Login, notary: Notary, region: Option<String>) -> Self {
-        let ((commands, receiver), session) = (driver::channel(), Session::before_login());
+        let ((commands, receiver), session) = (driver::channel(), Arc::<Session>::default());
         let channel = (commands.downgrade(), receiver);
         tokio::spawn(renewal::keep_logged_in(
             login,

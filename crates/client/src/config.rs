@@ -2,6 +2,8 @@
 
 use std::{net::IpAddr, sync::Arc, time::Duration};
 
+use rustls::ClientConfig;
+
 use crate::{Credential, Trust};
 
 #[derive(Clone)]
@@ -17,6 +19,29 @@ pub struct Config {
     pub source: Option<IpAddr>,
     /// How long one request may take, retries included.
     pub timeout: Duration,
+}
+
+/// A [`Config`] as the driver needs it. A client that logs in begins with no credential.
+pub(crate) struct Setting {
+    pub seeds: Arc<[String]>,
+    pub trust: Arc<Trust>,
+    pub tls: Arc<ClientConfig>,
+    pub region: Option<String>,
+    pub source: Option<IpAddr>,
+    pub timeout: Duration,
+}
+
+impl From<Config> for Setting {
+    fn from(config: Config) -> Self {
+        Self {
+            tls: config.trust.tls(&config.credential),
+            seeds: config.seeds,
+            trust: config.trust,
+            region: config.region,
+            source: config.source,
+            timeout: config.timeout,
+        }
+    }
 }
 
 impl Config {

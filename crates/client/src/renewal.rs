@@ -18,7 +18,8 @@ use tokio::{
 
 use crate::{
     Config, Credential, Error, Notary, Profile,
-    driver::{self, Command, Kept, Operation},
+    config::Setting,
+    driver::{self, Command, Kept, Operation, Progress},
     notary::{Errand, Login},
     surroundings::{unix_ms, uptime},
 };
@@ -57,12 +58,6 @@ impl Session {
         session
     }
 
-    pub fn before_login() -> Arc<Self> {
-        let session = Arc::<Self>::default();
-        session.awaits_login.store(true, Relaxed);
-        session
-    }
-
     /// When to renew. If that is now, requests wait for it, since a short job ends with its last.
     pub fn first_renewal(&self, credential: &Credential) -> Option<u64> {
         let renew_at = renewal_of(credential);
@@ -90,7 +85,7 @@ impl Session {
         let wait = async {
             loop {
                 let tried = self.tried.notified();
-                let refusal = self.failure.lock().clone().filter(is_refusal);
+                let refusal = self.failure.lock().clone().filter(Error::is_refusal);
                 match (self.awaits_login(), refusal) {
                     (false, _) => return Ok(()),
                     (true, Some(refusal)) => return Err(refusal),
@@ -113,7 +108,7 @@ impl Session {
     /// The refusal of a certificate that has ended says nothing of the next, unless the registry refuses that too.
     pub fn explain(&self, error: Error) -> Error {
         let is_moving = (uptime().as_millis() as u64) < self.moves_until_ms.load(Relaxed);
-        let is_refused = self.failure.lock().as_ref().is_some_and(is_refusal);
+        let is_refused = self.failure.lock().as_ref().is_some_and(Error::is_refusal);
         let has_lapsed = self.logs_in() && (is_moving || self.awaits_login());
         match error.code == Code::Forbidden && has_lapsed && !is_refused {
             true => Error::new(
@@ -177,7 +172,7 @@ impl Backoff {
     }
 }
 
-/// Starts the driver after the first login, and ends once the client is dropped.
+/// Starts the driver, which holds requests until the first login. It ends once the client is dropped.
 pub(crate) async fn keep_logged_in(
     login: Login,
     notary: Notary,
@@ -185,14 +180,24 @@ pub(crate) async fn keep_logged_in(
     session: Arc<Session>,
     (commands, receiver): (mpsc::WeakSender<Command>, mpsc::Receiver<Command>),
 ) {
-    let (mut first, mut backoff) = (Some((receiver, region)), Backoff(FIRST_PAUSE));
-    let mut errand = Errand::staying();
+    let (progress, reports) = mpsc::unbounded_channel();
+    let setting = Setting {
+        seeds: notary.seeds.clone(),
+        trust: notary.trust.clone(),
+        tls: notary.trust.anonymous_tls(),
+        region,
+        source: notary.source,
+        timeout: Config::TIMEOUT,
+    };
+    driver::start_with(Some(reports), setting, receiver);
+    let (mut errand, mut backoff) = (Errand::staying(progress), Backoff(FIRST_PAUSE));
     while commands.strong_count() > 0 {
-        let (credential, by) = match login.trade(&notary, &mut errand).await {
+        let (credential, by) = match Box::pin(login.trade(&notary, &mut errand)).await {
             Ok((issued, by)) => (issued.credential, by),
             Err(mut error) => {
                 error.message.insert_str(0, "cannot log in: ");
                 let pause = backoff.next(&error, &session);
+                errand.report(Progress::Failed(error.clone()));
                 *session.failure.lock() = Some(error);
                 session.tried.notify_waiters();
                 sleep(pause).await;
@@ -211,22 +216,17 @@ pub(crate) async fn keep_logged_in(
         let lapses_ms = lifetime_ms.map_or(u64::MAX, |it| {
             uptime().as_millis() as u64 + it - (it / 4).min(2000)
         });
-        (backoff, errand) = (Backoff(FIRST_PAUSE), Errand::default());
-        if let Some((receiver, region)) = first.take() {
-            // The node that has just answered comes first, so that no bad one is waited for twice.
-            let others = notary.seeds.iter().filter(|it| **it != by.address);
-            let seeds = Vec::from_iter([&by.address].into_iter().chain(others).cloned());
+        if errand.stays() {
             let kept = by.staying.map(|staying| Kept {
-                address: by.address,
+                address: by.address.clone(),
                 staying,
                 credential: credential.clone(),
             });
-            let mut config = Config::new(seeds, notary.trust.clone(), credential);
-            (config.region, config.source) = (region, notary.source);
-            driver::start_with(kept, config, receiver);
+            errand.report(Progress::Passed(credential, by.address, kept.map(Box::new)));
         } else if let Some(commands) = commands.upgrade() {
             let _ = commands.send(Command::Credential(credential)).await;
         }
+        (backoff, errand) = (Backoff(FIRST_PAUSE), Errand::default());
         *session.failure.lock() = None;
         if session.logs_in() && session.awaits_login() {
             let until = uptime() + LONGEST_URGENT_PAUSE;
@@ -369,10 +369,6 @@ async fn renew(
 fn renewal_of(credential: &Credential) -> Option<u64> {
     let term = credential.term().filter(|it| it.is_renewable)?;
     Some(term.issued_ms + term.renewal_after().as_millis() as u64)
-}
-
-fn is_refusal(error: &Error) -> bool {
-    !matches!(error.code, Code::Unavailable | Code::Overloaded)
 }
 
 #[test]

@@ -23,12 +23,24 @@ pub struct Post {
     pub from_node: mpsc::UnboundedReceiver<Vec<u8>>,
 }
 
+/// The client's side of TLS, in an [opening](kedge_core::frames::datagram::opening).
+pub trait Handshake: Send {
+    fn hello(&mut self) -> Vec<u8>;
+    /// The process that has signed the welcome, and their session.
+    fn welcomed(&mut self, welcome: &[u8]) -> io::Result<(IncarnationId, Exported)>;
+    fn finish(&mut self, data: &[u8]) -> Vec<u8>;
+}
+
 pub trait Surroundings {
     /// Since 1970. It never steps, so it times leases too.
     fn clock(&self) -> Duration;
     fn rng(&mut self) -> &mut dyn CryptoRng;
     /// In place of TCP and TLS.
     fn dial(&mut self, address: &str, hello: Hello) -> Dialled;
+    /// In place of UDP and TLS. Without, the client only dials.
+    fn open(&mut self, _address: &str, _hello: Hello) -> Option<(Post, Box<dyn Handshake>)> {
+        None
+    }
 }
 
 thread_local! {

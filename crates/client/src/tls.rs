@@ -12,7 +12,7 @@ use kedge_core::{
     hello::pin_offer,
     ids::{ClusterId, Hash, PublicKey},
     lease::Roster,
-    login::PetitionKey,
+    login::{self, PetitionKey, Proof},
     trust::TrustRoot,
 };
 use parking_lot::Mutex;
@@ -166,6 +166,16 @@ impl Credential {
         let unusable = rustls::PeerIncompatible::NoSignatureSchemesInCommon;
         let signer = self.0.key.choose_scheme(&schemes).ok_or(unusable)?;
         Ok((signer.scheme(), signer.sign(message)?))
+    }
+
+    /// A framed [`Proof`] of its key.
+    pub(crate) fn prove(&self, certificate: &[u8], signed: &[u8]) -> std::io::Result<Vec<u8>> {
+        let (scheme, signature) = self.sign(signed).map_err(std::io::Error::other)?;
+        Ok(login::framed(&Proof {
+            certificate: certificate.into(),
+            scheme: scheme.into(),
+            signature,
+        }))
     }
 
     pub fn from_der(

@@ -5,6 +5,9 @@
 //!
 //! A client that is about to use its certificate can keep the connection, which saves it a handshake. It sends a [`Stay`]
 //! with its plea, gets a [`WELCOME`] with the ruling, and goes on in [frames](crate::frames) after a [`Proof`].
+//!
+//! An [opening](crate::frames::datagram::opening) takes two trips fewer. Its hello [asks](key_offer) for the petition key, which comes
+//! with the welcome. Its finish has the plea, the stay, a proof without a certificate, and frames. The [`Minute`] has that certificate.
 
 use std::time::Duration;
 
@@ -18,7 +21,7 @@ use crate::{
     bearer::TokenText,
     crypto::{BadSeal, Cipher, Sealed, SecretKey, Signed, Statement, UnsealKey},
     error::Error,
-    ids::{AppName, Hash, Nonce, SealKey},
+    ids::{AppName, Hash, Nonce, PublicKey, SealKey},
     policy::{Anchors, CaName},
     wire,
 };
@@ -54,6 +57,7 @@ pub fn without_leeway(validity: Duration) -> Duration {
 /// One byte. A node of release 0.4.0 closes the connection instead.
 pub const WELCOME: u8 = 1;
 
+const KEY_PREFIX: &[u8] = b"kedge-login/1 key ";
 const BINDING: &[u8] = b"kedge petition";
 const PROOF_LABEL: &[u8] = b"EXPORTER-kedge-login-proof-1";
 
@@ -66,7 +70,7 @@ pub enum Petition {
         plea: Bytes,
     },
     /// As `Key`, for the key of the [later root](crate::roots::signer_uri) with this signer.
-    KeyOf(crate::ids::PublicKey),
+    KeyOf(PublicKey),
     /// A node's own, for a caller on Vault's port. It asks for a [token](crate::bearer).
     LogIn {
         issuer: CaName,
@@ -104,6 +108,7 @@ pub struct Stay(pub Vec<Vec<u8>>);
 /// In place of the client's certificate and signature in a handshake.
 #[derive(Serialize, Deserialize)]
 pub struct Proof {
+    /// Empty in an opening.
     pub certificate: Vec<u8>,
     /// As TLS numbers it.
     pub scheme: u16,
@@ -118,6 +123,9 @@ pub enum Minute {
         app: AppName,
         instance: String,
         is_renewal: bool,
+        /// That of a login, so that the node can serve its holder without another trip. It is no secret.
+        #[serde(with = "crate::format::since_7")]
+        certificate: Option<Bytes>,
     },
     Refused(String),
 }
@@ -198,12 +206,12 @@ impl Wish {
 
 impl Proof {
     /// `export` is the connection's TLS exporter, which takes a buffer, a label and a context. So the signature serves on
-    /// no other connection.
+    /// no other connection. Its `subject` is the certificate, or in an opening the petition for it.
     pub fn to_sign<'a, E>(
-        certificate: &'a [u8],
+        subject: &'a [u8],
         export: impl FnOnce([u8; 32], &'a [u8], &'a [u8]) -> Result<[u8; 32], E>,
     ) -> Result<Vec<u8>, E> {
-        Ok([PROOF_LABEL, &export([0; 32], PROOF_LABEL, certificate)?].concat())
+        Ok([PROOF_LABEL, &export([0; 32], PROOF_LABEL, subject)?].concat())
     }
 }
 
@@ -261,6 +269,22 @@ fn seal(key: &SecretKey, value: &impl Serialize) -> Bytes {
     let mut bytes = wire::encode(value);
     Cipher::new(key).seal(0, BINDING, &mut bytes, 0);
     bytes.into()
+}
+
+/// Among a hello's protocols, it asks for the petition key of the first root, or of the later one with this signer.
+pub fn key_offer(signer: Option<PublicKey>) -> Vec<u8> {
+    [KEY_PREFIX, &wire::encode(&signer)].concat()
+}
+
+pub fn key_asked<'a>(mut protocols: impl Iterator<Item = &'a [u8]>) -> Option<Petition> {
+    let signer = protocols.find_map(|it| wire::decode(it.strip_prefix(KEY_PREFIX)?).ok());
+    signer.map(Petition::for_key)
+}
+
+impl Petition {
+    pub fn for_key(signer: Option<PublicKey>) -> Self {
+        signer.map_or(Self::Key, Self::KeyOf)
+    }
 }
 
 /// A message as it travels between a client and a node.

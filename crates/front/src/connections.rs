@@ -229,12 +229,7 @@ impl Connections {
     }
 
     /// Fails with `ResourceBusy` if the caller is turned away.
-    pub async fn turn_at_the_door(&self, from: IpAddr, hello: Option<Hello>) -> io::Result<()> {
-        let need = match hello.map_or(Need::Only, |hello| hello.need()) {
-            // The kernel has chosen already, and has probably ignored this caller's other dials.
-            Need::Extra if self.lane.rush().ignored_percent > 0 => Need::Only,
-            need => need,
-        };
+    pub async fn turn_at_the_door(&self, from: IpAddr, need: Need) -> io::Result<()> {
         let has_room = need != Need::Spare || self.has_room_for_a_spare();
         let has_time = || self.lane.strangers.turns().queue() < need.longest_queue();
         if !(has_room && has_time() && self.door.wait(from, need).await && has_time()) {
@@ -245,7 +240,12 @@ impl Connections {
     }
 
     async fn turn(&self, id: u64, from: IpAddr, hello: Option<Hello>) -> io::Result<()> {
-        self.turn_at_the_door(from, hello).await?;
+        let need = match hello.map_or(Need::Only, |hello| hello.need()) {
+            // The kernel has chosen already, and has probably ignored this caller's other dials.
+            Need::Extra if self.lane.rush().ignored_percent > 0 => Need::Only,
+            need => need,
+        };
+        self.turn_at_the_door(from, need).await?;
         let mut handshakes = self.handshakes.lock();
         if let Some(task) = handshakes.waiting.remove(&id) {
             handshakes.begun.insert(id, task);

@@ -5,12 +5,12 @@ use std::{io, net::IpAddr};
 use futures_util::FutureExt as _;
 use kedge_core::{
     hello::{Hello, Need},
-    login::{MAX_MESSAGE_BYTES, Petition, Proof, Stay, WELCOME, framed},
+    login::{MAX_MESSAGE_BYTES, Petition, Proof, Ruling, Stay, WELCOME, framed},
     wire,
 };
 use kedge_service::{Lane, Leasing};
-use rustls::{crypto::WebPkiSupportedAlgorithms, pki_types::CertificateDer};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
+use rustls::{ServerConnection, crypto::WebPkiSupportedAlgorithms, pki_types::CertificateDer};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt};
 
 use crate::{identity, newcomers::Newcomers, socket::Stream};
 
@@ -45,7 +45,7 @@ pub async fn serve(
             true => Some(stay(&read(stream).await?, lane)?),
             false => None,
         };
-        let mut answer = framed(&lane.petition(from, petition).await);
+        let mut answer = framed(&lane.petition(from, petition).await.0);
         answer.extend(staying.is_some().then_some(WELCOME));
         stream.write_all(&answer).await?;
         stream.flush().await?;
@@ -68,12 +68,63 @@ pub async fn proven_certificate(
         (stream.get_ref().1).export_keying_material(bytes, label, Some(context))
     };
     let signed = Proof::to_sign(&proof.certificate, export).map_err(io::Error::other)?;
-    let (leaf, scheme) = (proof.certificate.into(), proof.scheme.into());
-    // † A certificate is no secret: every node that a client has called has seen it.
-    match identity::has_signed(&leaf, scheme, &signed, &proof.signature, algorithms) {
-        true => Ok(leaf),
-        false => Err(io::ErrorKind::PermissionDenied.into()),
+    proven(proof, &signed, algorithms).ok_or(io::ErrorKind::PermissionDenied.into())
+}
+
+/// What an opening's finish has in place of a certificate.
+pub struct Pleading {
+    petition: Petition,
+    /// If its caller stays: its [`Stay`], its proof, and what that must have signed.
+    claim: Option<(Vec<u8>, Proof, Vec<u8>)>,
+}
+
+impl Pleading {
+    /// Takes it off the front of `data`, and leaves the frames.
+    pub fn take(data: &mut &[u8], tls: &ServerConnection) -> Option<Self> {
+        let mut next = || read(data).now_or_never()?.ok();
+        let (plea, stay, proof) = (next()?, next(), next());
+        let export =
+            |bytes, label, context| tls.export_keying_material(bytes, label, Some(context));
+        let signed = || Proof::to_sign(&plea, export).ok();
+        let claim = (stay.zip(proof))
+            .and_then(|(stay, proof)| Some((stay, wire::decode(&proof).ok()?, signed()?)));
+        let petition = wire::decode(&plea).ok();
+        let petition = petition.filter(|it| matches!(it, Petition::Sealed { .. }))?;
+        Some(Self { petition, claim })
     }
+
+    /// With the new certificate, if the caller stays and has its key. Nothing else about that has been checked.
+    pub async fn carry(
+        self,
+        from: IpAddr,
+        lane: &Lane,
+        algorithms: &WebPkiSupportedAlgorithms,
+    ) -> (Ruling, Option<(CertificateDer<'static>, Staying)>) {
+        let staying = self.claim.as_ref().and_then(|it| stay(&it.0, lane).ok());
+        let (ruling, certificate) = lane.petition(from, self.petition).await;
+        let leaf = (self.claim.zip(certificate)).and_then(|((_, proof, signed), certificate)| {
+            let certificate = certificate.into();
+            proven(
+                Proof {
+                    certificate,
+                    ..proof
+                },
+                &signed,
+                algorithms,
+            )
+        });
+        (ruling, leaf.zip(staying))
+    }
+}
+
+fn proven(
+    proof: Proof,
+    signed: &[u8],
+    algorithms: &WebPkiSupportedAlgorithms,
+) -> Option<CertificateDer<'static>> {
+    let (leaf, scheme) = (proof.certificate.into(), proof.scheme.into());
+    // † A certificate is no secret: every node that a client has called has seen it. And any node could repeat a plea.
+    identity::has_signed(&leaf, scheme, signed, &proof.signature, algorithms).then_some(leaf)
 }
 
 /// Its first lease shares the petition's round trip to the registry.
@@ -85,7 +136,7 @@ fn stay(message: &[u8], lane: &Lane) -> io::Result<Staying> {
     Ok(Staying { hello, leasing })
 }
 
-async fn read(stream: &mut Stream) -> io::Result<Vec<u8>> {
+async fn read(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
     let length = stream.read_u32().await?;
     if length as usize > MAX_MESSAGE_BYTES {
         return Err(io::ErrorKind::InvalidData.into());

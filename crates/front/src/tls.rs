@@ -35,7 +35,7 @@ use tokio::{
 };
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake, server::TlsStream};
 
-pub use self::flights::{Finished, Greeting, Welcomed};
+pub use self::flights::{Finished, Greeting, Judged, Welcomed};
 use crate::{
     certificates::Certificates,
     http1, http2, identity, login,
@@ -112,7 +112,7 @@ impl Tls {
             false => (verifier.clone(), &[frames::ALPN, http2::ALPN, http1::ALPN]),
         };
         let config = self.config(&start.client_hello(), judge, protocols, lane)?;
-        let mut stream = Box::new(start.into_stream(config).await?);
+        let mut stream = Box::new(start.into_stream(config.into()).await?);
         if is_login {
             match Box::pin(login::serve(&mut stream, from, lane, &self.newcomers)).await? {
                 Some(staying) if Box::pin(verifier.knows_holder(&mut stream)).await => {
@@ -152,7 +152,7 @@ impl Tls {
     ) -> io::Result<TlsStream<S>> {
         let anyone = Arc::new(NoClientAuth);
         let config = self.config(&start.client_hello(), anyone, &[http1::ALPN], lane)?;
-        start.into_stream(config).await
+        start.into_stream(config.into()).await
     }
 
     /// Returns a new library client's first lease, begun.
@@ -194,7 +194,7 @@ impl Tls {
         verifier: Arc<dyn ClientCertVerifier>,
         protocols: &[&[u8]],
         lane: &Lane,
-    ) -> io::Result<Arc<ServerConfig>> {
+    ) -> io::Result<ServerConfig> {
         let view = lane.service.gate.standing().view.clone();
         let retired_below = view.map_or(0, |it| it.policy.custody.roots.retired_below);
         let certificate = self.certificates.choose(hello, retired_below);
@@ -207,7 +207,7 @@ impl Tls {
         // A resumed session would skip the verifier.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        Ok(Arc::new(config))
+        Ok(config)
     }
 
     /// rustls takes the strongest group that both have. Given P-384, it would send most clients back

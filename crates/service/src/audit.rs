@@ -66,6 +66,7 @@ impl Log {
                 ref app,
                 ref instance,
                 is_renewal,
+                ..
             } => {
                 self.record_of(
                     app.as_str(),

@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use kedge_audit::Event;
 use kedge_core::{
     bearer::TokenText,
@@ -149,15 +150,18 @@ impl Lane {
         }
     }
 
-    /// The registry's ruling, which is on record before the client has it.
-    pub async fn petition(&self, from: IpAddr, petition: Petition) -> Ruling {
+    /// The registry's ruling, which is on record before the client has it. With a login's certificate, from format 7.
+    pub async fn petition(&self, from: IpAddr, petition: Petition) -> (Ruling, Option<Bytes>) {
         let mut ruling = self.service.petition(Source::Address(from), petition).await;
-        if let Ruling::Sealed { minute, .. } = &mut ruling
-            && let Some(minute) = minute.take()
-        {
-            self.minute(from, &minute);
+        let minute = match &mut ruling {
+            Ruling::Sealed { minute, .. } => minute.take(),
+            _ => None,
+        };
+        minute.iter().for_each(|it| self.minute(from, it));
+        match minute {
+            Some(Minute::Certified { certificate, .. }) => (ruling, certificate),
+            _ => (ruling, None),
         }
-        ruling
     }
 
     /// The same for a caller on Vault's port, which gets a token.

@@ -9,5 +9,5 @@ mod race;
 
 pub use listening::{listen, socket_for};
 pub use names::{Found, look_up, look_up_any};
-pub use race::{connect, source_for};
+pub use race::{connect, first_of, source_for};
 pub use socket2::{SockRef, Type};

@@ -26,7 +26,7 @@ static IPV4_WON: Mutex<Option<bool>> = Mutex::new(None);
 /// `source` is used as [`source_for`] says.
 pub async fn connect(found: Found, source: Option<IpAddr>) -> io::Result<TcpStream> {
     let (known, mut newer) = (found.addresses, found.newer);
-    let is_ipv4_first = source.map(|it| it.is_ipv4()).or(*IPV4_WON.lock());
+    let is_ipv4_first = is_ipv4_first(source);
     let mut targets = in_order(known.clone(), is_ipv4_first);
     let (mut attempts, mut error) = (JoinSet::new(), io::Error::other("the name has no address"));
     let (stream, winner) = loop {
@@ -58,6 +58,15 @@ pub async fn connect(found: Found, source: Option<IpAddr>) -> io::Result<TcpStre
 pub fn source_for(target: SocketAddr, source: Option<IpAddr>) -> Option<IpAddr> {
     let to = target.ip();
     source.filter(|it| it.is_ipv4() == to.is_ipv4() && it.is_loopback() == to.is_loopback())
+}
+
+/// For one who can't race them: an address that [`connect`] might try first.
+pub fn first_of(found: &Found, source: Option<IpAddr>) -> Option<SocketAddr> {
+    in_order(found.addresses.clone(), is_ipv4_first(source)).pop_front()
+}
+
+fn is_ipv4_first(source: Option<IpAddr>) -> Option<bool> {
+    source.map(|it| it.is_ipv4()).or(*IPV4_WON.lock())
 }
 
 /// The families take turns, from the resolver's first unless one is preferred. Within each the order is random, so

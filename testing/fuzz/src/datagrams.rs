@@ -47,10 +47,7 @@ pub fn datagram_seeds() -> Vec<Vec<u8>> {
 /// its token, its id, its kind, place and length, and how long it is itself.
 pub fn opening(input: &[u8]) {
     let key = || SecretKey::from_bytes([1; 32]);
-    let (mut lobby, mut knock) = (
-        Lobby::new(key()),
-        Knock::new(0, vec![0]).expect("it is short"),
-    );
+    let (mut lobby, mut knock) = (Lobby::new(key()), Knock::new(0));
     let (mut now, mut credits) = (Duration::ZERO, [0; 4]);
     lobby.hear(input, Ipv4Addr::UNSPECIFIED.into(), now);
     knock.hear(input);
@@ -89,6 +86,7 @@ pub fn opening(input: &[u8]) {
         knock.hear(&sent);
         let reply = match lobby.hear(&sent, from, now) {
             Some(Heard::Reply(reply)) => reply,
+            Some(Heard::Tap(visitor)) => lobby.here(visitor, false),
             Some(Heard::Hello(visitor, _)) => {
                 lobby.welcome(visitor, &vec![0; 32 * usize::from(welcome)], ())
             }
@@ -112,5 +110,11 @@ pub fn opening_seeds() -> Vec<Vec<u8>> {
         [&hello[..], finish].concat(),
         long_welcome,
         to_client.into(),
+        [
+            &b"\0\0\0\0\0\x04\0\0\0\x18\0\n"[..],
+            hello,
+            b"\0\0\0\x01\0\x06\0\0\0\x18\0",
+        ]
+        .concat(),
     ]
 }

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     task::{Context, Poll},
     time::Duration,
@@ -12,7 +12,7 @@ use kedge_core::{
     beacon::{self, Answer, DATAGRAM_BYTES, Finding, MAX_NODES, Query, Tally, Vouched},
     wire,
 };
-use kedge_sockets::{look_up, source_for};
+use kedge_sockets::look_up;
 use tokio::{
     net::UdpSocket,
     sync::{mpsc, watch},
@@ -20,7 +20,11 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{Trust, driver::challenge::Challenge, surroundings::jittered};
+use crate::{
+    Trust,
+    driver::{challenge::Challenge, connection::local_for},
+    surroundings::jittered,
+};
 
 /// Often at first, since a datagram may be lost, or a replica be about to apply an order. Then less
 /// and less, since a whole fleet may be asking.
@@ -214,12 +218,7 @@ async fn talk_at(
     mut queries: watch::Receiver<Vec<u8>>,
     heard: mpsc::Sender<Answer>,
 ) -> Option<()> {
-    let any = match target {
-        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-    };
-    let local = source_for(target, source).unwrap_or(any);
-    let socket = UdpSocket::bind((local, 0)).await.ok()?;
+    let socket = UdpSocket::bind(local_for(target, source)).await.ok()?;
     let mut datagram = vec![0; DATAGRAM_BYTES];
     loop {
         tokio::select! {

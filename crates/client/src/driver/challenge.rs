@@ -8,7 +8,7 @@ use crate::surroundings::{random, uptime};
 
 /// A nonce, and when it was made. Its lease runs from then.
 #[derive(Clone, Copy)]
-pub(super) struct Challenge {
+pub(crate) struct Challenge {
     pub nonce: Nonce,
     pub made: Duration,
 }

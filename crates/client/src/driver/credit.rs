@@ -20,7 +20,7 @@ const MEMORY: Duration = Duration::from_secs(10);
 /// The time between two probes grows from one spacing to so many, in case a node has less CPU than it thinks.
 const MOST_SPACINGS: u64 = 4;
 /// A dial costs a node about as much as so many probes, even if it is turned away.
-const DIAL_SPREAD: u32 = 10;
+pub(super) const DIAL_SPREAD: u32 = 10;
 /// That of 250 clients for each thread.
 const CROWDS_SPACING: Duration = Duration::from_millis(50);
 const LONGEST_DIAL_DELAY: Duration = Duration::from_secs(16);

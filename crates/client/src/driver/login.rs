@@ -1,6 +1,6 @@
-//! What a login has in common with the driver: its dials spend credit, and its connection becomes the first link.
+//! What a login has in common with the driver: its dials spend credit, and its connection or session becomes the first link.
 
-use std::{io, net::IpAddr, sync::Arc, time::Duration};
+use std::{io, time::Duration};
 
 use kedge_core::{
     hello::{Hello, Need},
@@ -10,12 +10,11 @@ use tokio::{io::AsyncReadExt, net::TcpStream, time::Instant};
 use tokio_rustls::client::TlsStream;
 
 use super::{
-    beacon::Beacon,
     challenge::Challenge,
     connection::{Connection, Miss, in_time},
     credit::{Claim, Credit},
 };
-use crate::{Credential, Trust, surroundings::jittered};
+use crate::{Credential, Error, surroundings::jittered};
 
 /// The [credit](super::credit) of one login, through all its tries.
 pub(crate) struct LoginCredit {
@@ -31,8 +30,16 @@ const LONG: Duration = Duration::from_secs(1);
 /// Between two dials then: if its own network may be cut, and if a replica has answered it.
 const LONGEST_GAP: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(30)];
 
-/// A handshake that takes longer was with another region.
-const FAR: Duration = Duration::from_millis(100);
+/// What a client's first login tells its driver.
+pub(crate) enum Progress {
+    /// It may go to one of these nodes abroad. A quorum should vouch for them meanwhile, so that no request waits for a lease.
+    Far(Vec<String>),
+    /// Its finish has the plea. Requests can follow at once, and the node answers them if the login passes.
+    Opened(String, Box<Connection>, Challenge),
+    Failed(Error),
+    /// By way of the node at this address.
+    Passed(Credential, String, Option<Box<Kept>>),
+}
 
 /// A connection whose node has been asked to keep it.
 pub(crate) struct Staying {
@@ -42,8 +49,7 @@ pub(crate) struct Staying {
 }
 
 pub(crate) struct Wish {
-    challenge: Challenge,
-    pub(super) beacon: Option<Beacon>,
+    pub challenge: Challenge,
 }
 
 /// That connection, once its login has passed.
@@ -113,20 +119,9 @@ impl LoginCredit {
 }
 
 impl Wish {
-    /// At a far node, a quorum vouches for it during the login, so that the first derive need not wait for a lease.
-    pub fn new(
-        (address, handshake): (&str, Duration),
-        replicas: &[String],
-        trust: &Arc<Trust>,
-        source: Option<IpAddr>,
-    ) -> Self {
-        let beacon = (handshake > FAR).then(|| {
-            let beacon = Beacon::start(replicas, trust, source);
-            beacon.ask_about([address].into_iter());
-            beacon
-        });
+    pub fn new() -> Self {
         let challenge = Challenge::new();
-        Self { challenge, beacon }
+        Self { challenge }
     }
 
     pub fn message(&self) -> Vec<u8> {
@@ -166,17 +161,10 @@ impl Kept {
             let export = |bytes, label, context| {
                 (stream.get_ref().1).export_keying_material(bytes, label, Some(context))
             };
-            let signed = Proof::to_sign(certificate, export);
-            let signed = signed.and_then(|it| self.credential.sign(&it));
-            let (scheme, signature) = signed.map_err(io::Error::other)?;
-            let proof = Proof {
-                certificate: certificate.into(),
-                scheme: scheme.into(),
-                signature,
-            };
-            Ok(login::framed(&proof))
+            let signed = Proof::to_sign(certificate, export).map_err(io::Error::other)?;
+            self.credential.prove(certificate, &signed)
         };
-        let (proof, _) = in_time(prove).await?;
+        let proof = in_time(prove).await?;
         let mut connection = Connection::over(*stream, handshake)?;
         connection.outbox = proof;
         Ok(connection)

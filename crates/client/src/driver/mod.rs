@@ -28,9 +28,11 @@ use std::{
 };
 
 pub(crate) use asker::Asker;
-pub(crate) use connection::{explain, open_tcp};
+pub(crate) use connection::{
+    Connection, Flights, HEAD_START, Miss, Opener, SILENCE, Word, explain, open_tcp,
+};
 use kedge_core::{format::Format, lease::LEASE_LIFETIME};
-pub(crate) use login::{Kept, LoginCredit, Staying, Wish};
+pub(crate) use login::{Kept, LoginCredit, Progress, Staying, Wish};
 pub use operation::SharedNonce;
 pub(crate) use operation::{Answer, Derive, Operation};
 use parking_lot::Mutex;
@@ -49,7 +51,7 @@ use self::{
     link::LinkId,
     pool::Pool,
 };
-use crate::{Changes, Config, Credential, Error, Trust};
+use crate::{Changes, Config, Credential, Error, Trust, config::Setting};
 
 /// Fills a 140 ms path at 100,000 requests a second. Further callers wait their turn.
 const MAX_CALLS: usize = 16_384;
@@ -104,11 +106,15 @@ pub(crate) fn channel() -> (mpsc::Sender<Command>, mpsc::Receiver<Command>) {
 }
 
 pub(crate) fn start(config: Config, commands: mpsc::Receiver<Command>) {
-    start_with(None, config, commands);
+    start_with(None, config.into(), commands);
 }
 
-/// `kept` stands in for the first dial to its node.
-pub(crate) fn start_with(kept: Option<Kept>, config: Config, commands: mpsc::Receiver<Command>) {
+/// With a `login`, it dials only once that has passed.
+pub(crate) fn start_with(
+    login: Option<mpsc::UnboundedReceiver<Progress>>,
+    config: Setting,
+    commands: mpsc::Receiver<Command>,
+) {
     let now = Instant::now();
     let mut driver = Driver {
         commands,
@@ -122,7 +128,7 @@ pub(crate) fn start_with(kept: Option<Kept>, config: Config, commands: mpsc::Rec
         renewal: 0,
         next_call: None,
     };
-    driver.pool.keep(kept);
+    login.into_iter().for_each(|it| driver.pool.await_login(it));
     tokio::spawn(async move {
         let mut timer = pin!(tokio::time::sleep_until(now));
         let mut burst = Vec::new();
@@ -158,6 +164,7 @@ impl Driver {
         burst: &mut Vec<Command>,
     ) -> Poll<()> {
         // Replies come first, so that a stall of this process does not look like a slow node.
+        self.hear_login(cx);
         self.hear_beacon(cx);
         let mut again = self.receive(cx);
         let room = self.room().min(BURST);
@@ -179,6 +186,9 @@ impl Driver {
             match command {
                 Command::Call(_, caller, asker, _) if !asker.may_be(self.pool.app.as_deref()) => {
                     let _ = caller.send(Err(asker::another_app()));
+                }
+                Command::Call(_, caller, ..) if let Some(refusal) = self.pool.refusal() => {
+                    let _ = caller.send(Err(refusal.clone()));
                 }
                 Command::Call(operation, caller, asker, at) => {
                     if let Operation::Format(_) = operation {
@@ -216,6 +226,22 @@ impl Driver {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
+    }
+
+    fn hear_login(&mut self, cx: &mut Context<'_>) {
+        while self.pool.hear_login(cx, self.lease.epoch()) {
+            let now = Instant::now();
+            if let Some(refusal) = self.pool.refusal().cloned() {
+                let calls = self.calls.iter().filter(|it| it.1.caller.is_some());
+                for id in Vec::from_iter(calls.map(|it| *it.0)) {
+                    self.finish(id, Err(refusal.clone()), now);
+                }
+            }
+            if !self.lease.is_held() {
+                self.lease.retry_now(now);
+            }
+            self.wake_starved(now);
+        }
     }
 
     fn hear_beacon(&mut self, cx: &mut Context<'_>) {

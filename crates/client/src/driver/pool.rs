@@ -8,6 +8,7 @@ mod crowd;
 mod dials;
 mod gate;
 mod ignored;
+mod login;
 mod rest;
 mod roll_call;
 mod search;
@@ -43,7 +44,7 @@ use super::{
     credit::Credit,
     link::{Fresh, Health, Link, LinkId, Pace},
 };
-use crate::{Config, Credential, Error, Trust, surroundings::jittered};
+use crate::{Credential, Error, Trust, config::Setting, surroundings::jittered};
 
 /// Bounds what a fleet costs the nodes in an outage, when every client looks for more.
 const MAX_LINKS: usize = 5;
@@ -79,6 +80,9 @@ pub(super) struct Pool {
     tls: Arc<ClientConfig>,
     source: Option<IpAddr>,
     seeds: Seeds,
+    login: Option<Box<login::Login>>,
+    /// Whether the last dial that could open its session in datagrams did.
+    opens: bool,
     /// While there is no lease, and the first node has not given one.
     beacon: Option<Beacon>,
     vouched: Vec<(IncarnationId, NodeId)>,
@@ -104,7 +108,7 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    pub fn new(config: Config, now: Instant) -> Self {
+    pub fn new(config: Setting, now: Instant) -> Self {
         Self {
             links: Vec::new(),
             trouble: None,
@@ -112,7 +116,7 @@ impl Pool {
             dials: Vec::new(),
             activity: rest::Activity::new(now),
             atlas: Atlas::new(config.region),
-            tls: config.trust.tls(&config.credential),
+            tls: config.tls,
             trust: config.trust,
             source: config.source,
             credit: Credit::new(now),
@@ -125,6 +129,8 @@ impl Pool {
             doubted: None,
             directions: None,
             seeds: Seeds::new(config.seeds),
+            login: None,
+            opens: false,
             last_id: 0,
             search: Search::new(now),
             way: gate::Way::default(),
@@ -311,7 +317,7 @@ impl Pool {
     }
 
     pub fn set_credential(&mut self, credential: &Credential, now: Instant) {
-        self.tls = self.trust.tls(credential);
+        (self.tls, self.login) = (self.trust.tls(credential), None);
         self.dials.clear();
         self.links.iter_mut().for_each(|link| link.outdated = true);
         self.credit.restore_dials();
@@ -428,7 +434,10 @@ impl Pool {
 
     fn failed(&mut self, error: Error, now: Instant) {
         tracing::debug!("a connection failed: {error}");
-        self.trouble = Some(error);
+        // The login knows better what has gone wrong.
+        if self.login.is_none() {
+            self.trouble = Some(error);
+        }
         self.search.missed(now);
         self.upkeep_by(match self.is_being_left(now) {
             true => self.search.paused_until,

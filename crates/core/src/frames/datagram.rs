@@ -54,6 +54,8 @@ const FRAMES: u8 = 0;
 const TOKEN: u8 = 1;
 const TOO_LONG: u8 = 2;
 const BYE: u8 = 3;
+const FIRST: u8 = 4;
+const RULING: u8 = 5;
 
 pub type SessionId = u64;
 /// The id, the client's key and the node's.
@@ -76,6 +78,10 @@ pub enum Message<'a> {
     TooLong(u64),
     /// The sender has forgotten the session.
     Bye,
+    /// Frames, from a client that has yet to hear in an [opened](opening) session which app it is. The node says it again.
+    First(Cow<'a, [u8]>),
+    /// On the [plea](crate::login) that came with an opening.
+    Ruling(Cow<'a, [u8]>),
 }
 
 /// One end of a session.
@@ -154,13 +160,9 @@ impl Session {
     pub fn seal(&mut self, message: &Message<'_>, out: &mut Vec<u8>) {
         match message {
             _ if self.is_spent() => {}
-            Message::Frames(frames) => {
-                assert!(frames.len() <= MAX_MESSAGE_BYTES);
-                let last = frames.len().saturating_sub(1) / BODY_BYTES;
-                for (place, body) in frames.chunks(BODY_BYTES).enumerate() {
-                    self.seal_one([FRAMES, (place << 4 | last) as u8], body, 0, out);
-                }
-            }
+            Message::Frames(frames) => self.seal_pieces(FRAMES, frames, out),
+            Message::First(frames) => self.seal_pieces(FIRST, frames, out),
+            Message::Ruling(ruling) => self.seal_pieces(RULING, ruling, out),
             Message::Token {
                 token,
                 datagram_bytes,
@@ -191,9 +193,9 @@ impl Session {
         };
         self.opened.note(number);
         match (*kind, body.first_chunk().copied().map(u64::from_le_bytes)) {
-            (FRAMES, _) if *place == 0 => Ok(Message::Frames(body.into())),
-            (FRAMES, _) => (self.join(number, place >> 4, place & 15, body))
-                .map(|frames| Message::Frames(frames.into())),
+            (FRAMES, _) => self.whole(number, *place, body).map(Message::Frames),
+            (FIRST, _) => self.whole(number, *place, body).map(Message::First),
+            (RULING, _) => self.whole(number, *place, body).map(Message::Ruling),
             (TOKEN, Some(token)) => Ok(Message::Token {
                 token,
                 datagram_bytes,
@@ -211,6 +213,26 @@ impl Session {
 
     pub fn forget_unfinished(&mut self) {
         self.unfinished = Vec::new();
+    }
+
+    fn seal_pieces(&mut self, kind: u8, bytes: &[u8], out: &mut Vec<u8>) {
+        assert!(bytes.len() <= MAX_MESSAGE_BYTES);
+        let last = bytes.len().saturating_sub(1) / BODY_BYTES;
+        for (place, body) in bytes.chunks(BODY_BYTES).enumerate() {
+            self.seal_one([kind, (place << 4 | last) as u8], body, 0, out);
+        }
+    }
+
+    fn whole<'a>(
+        &mut self,
+        number: u32,
+        place: u8,
+        body: &'a [u8],
+    ) -> Result<Cow<'a, [u8]>, Unopened> {
+        match place {
+            0 => Ok(body.into()),
+            _ => Ok(self.join(number, place >> 4, place & 15, body)?.into()),
+        }
     }
 
     fn seal_one(&mut self, lead: [u8; 2], body: &[u8], padding: usize, out: &mut Vec<u8>) {

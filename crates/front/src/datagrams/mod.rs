@@ -40,6 +40,7 @@ use kedge_core::{
         },
     },
     frames::{self, Reply, ReplyFrame},
+    hello::{Hello, Need},
     ids::AppName,
 };
 use kedge_service::{Call, Held, Lane, Op, Order, turns};
@@ -226,10 +227,11 @@ impl Datagrams {
         let Some(shared) = self.port.sessions.get(id) else {
             self.port.junk.lock().note(self.lane.seconds());
             // Anyone can send these, so they get no time that clients are waiting for.
-            if waited < reader::BEHIND {
+            let is_early = self.port.openings.keep_early(id, datagram);
+            if !is_early && waited < reader::BEHIND {
                 route.send(&datagram::reset(id));
             }
-            return None;
+            return is_early.then_some(());
         };
         let mut remote = shared.lock();
         remote.pace.note(self.lane.seconds());
@@ -275,7 +277,11 @@ impl Datagrams {
             _ => {}
         }
         let arrival = Arrival::new(waited, network.wait, sieve);
-        if let Some(Message::Frames(frames)) = message
+        let greeting = matches!(message, Some(Message::First(_))).then(|| {
+            let (hello, leasing) = (Hello::new(None, Need::Only), None);
+            Box::new(Greeting { hello, leasing })
+        });
+        if let Some(Message::Frames(frames) | Message::First(frames)) = message
             && !self.port.drops(&mut remote, &frames, waited, arrival)
         {
             // Beyond the app's share for requests, so that each is refused in words.
@@ -283,7 +289,7 @@ impl Datagrams {
             let answer = answer(
                 shared.clone(),
                 (frames.into(), held),
-                None,
+                greeting,
                 arrival,
                 (self.port.clone(), self.beats.clone()),
             );
@@ -331,7 +337,7 @@ impl Datagrams {
     }
 }
 
-/// With a greeting, these are an opening's first frames.
+/// With a greeting, these are among an opened session's first frames.
 async fn answer(
     remote: Arc<Mutex<Remote>>,
     (frames, held): (Vec<u8>, Held),

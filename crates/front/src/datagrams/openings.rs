@@ -11,28 +11,39 @@ use std::{
 use kedge_core::{
     crypto::SecretKey,
     frames::datagram::{
+        MAX_MESSAGE_BYTES, Message, Session, SessionId,
         opening::{Heard, Lobby, Visitor},
         pacer::Arrival,
         sieve::{self, Sieve},
     },
+    hello::{Hello, Need},
     limits::DEADLINE,
+    policy::Caller,
+    wire,
 };
 use kedge_service::Client;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
-use super::{Datagrams, Port, answer, socket::Route};
+use super::{Datagrams, Port, answer, sessions, socket::Route};
 use crate::{
     connections::Connections,
-    tls::{Finished, Welcomed},
+    tls::{Finished, Greeting, Judged, Welcomed},
 };
 
+/// A tap or a hello that has waited longer came during a stall, and its client has probably gone.
+const STALE: Duration = sieve::QUEUE.saturating_mul(4);
 /// What a caller is told if the door turns it away.
 const WAIT_FOR_TIME: Duration = Duration::from_secs(1);
+/// Finishes that wait for the registry, and the datagrams that are kept for each.
+const MOST_EARLY: (usize, usize) = (4096, 4);
 
 pub(super) struct Openings {
-    lobby: Mutex<Lobby<(Greeter, Box<Welcomed>)>>,
+    lobby: Mutex<Lobby<Begun>>,
     greeters: OnceLock<Vec<Greeter>>,
+    /// What has come in a session whose caller is still being judged.
+    early: Mutex<FxHashMap<SessionId, Vec<Vec<u8>>>>,
 }
 
 /// A thread that shakes hands.
@@ -42,12 +53,37 @@ struct Greeter {
     datagrams: Arc<Datagrams>,
 }
 
+struct Begun {
+    greeter: Greeter,
+    handshake: Box<Welcomed>,
+    welcomed_at: Duration,
+}
+
+/// How a finish came.
+struct Visit {
+    visitor: Visitor,
+    route: Route,
+    arrival: Arrival,
+    /// When its welcome left, and when it arrived.
+    trip: (Duration, Duration),
+}
+
 impl Openings {
     pub fn new() -> Self {
         Self {
             lobby: Mutex::new(Lobby::new(SecretKey::random(&mut rand::rng()))),
             greeters: OnceLock::new(),
+            early: Mutex::default(),
         }
+    }
+
+    /// Returns whether this session is yet to begin.
+    pub fn keep_early(&self, id: SessionId, datagram: &[u8]) -> bool {
+        let mut early = self.early.lock();
+        let kept = early.get_mut(&id).map(|kept| {
+            kept.extend((kept.len() < MOST_EARLY.1).then(|| datagram.into()));
+        });
+        kept.is_some()
     }
 }
 
@@ -76,38 +112,47 @@ impl Datagrams {
         waited: Duration,
         sieve: &Sieve,
     ) -> Option<()> {
+        let (
+            Openings {
+                lobby, greeters, ..
+            },
+            service,
+        ) = (&self.port.openings, &self.lane.service);
         self.port.junk.lock().note(self.lane.seconds());
-        // Anyone can send these, so a reader that is far behind spends nothing on them.
-        let greeters = (self.port.openings.greeters.get()).filter(|_| waited < sieve::QUEUE)?;
+        let greeters = greeters.get()?;
         let (from, now) = (route.to.ip().to_canonical(), self.port.now());
-        let heard = self.port.openings.lobby.lock().hear(datagram, from, now);
+        let heard = lobby.lock().hear(datagram, from, now);
         match heard {
             None => {}
             Some(Heard::Reply(reply)) => route.send(&reply),
             // A new session would hold up its stop.
-            Some(Heard::Hello(visitor, _)) if self.lane.service.is_draining() => {
+            Some(Heard::Tap(visitor) | Heard::Hello(visitor, _)) if service.is_draining() => {
                 route.send(&visitor.decline())
+            }
+            Some(Heard::Tap(_)) if waited > STALE => {}
+            Some(Heard::Tap(visitor)) => {
+                let is_cut_off = !service.gate.is_informed() || service.gate.is_cut_off();
+                let here = lobby.lock().here(visitor, is_cut_off);
+                route.send(&here);
+            }
+            Some(Heard::Hello(visitor, _)) if waited > STALE => {
+                let again = lobby.lock().put_off(visitor, Duration::ZERO);
+                route.send(&again);
             }
             Some(Heard::Hello(visitor, hello)) => {
                 let greeter = &greeters[visitor.id as usize % greeters.len()];
                 let welcome = greeter.clone().welcome(visitor, hello, route);
                 greeter.datagrams.lane.strangers.spawn(welcome).detach();
             }
-            Some(Heard::Finish(visitor, (greeter, welcomed), finish)) => {
-                let arrival = Arrival::new(waited, Duration::ZERO, sieve);
-                let line = greeter.datagrams.lane.strangers.clone();
-                let finish = async move {
-                    let meters = &greeter.datagrams.lane.meters;
-                    let finished = welcomed.finish(&finish);
-                    match finished.and_then(|it| greeter.let_in(it, route.clone(), arrival)) {
-                        Some(()) => meters.handshakes.fetch_add(1, Relaxed),
-                        None => {
-                            route.send(&visitor.decline());
-                            meters.handshakes_failed.fetch_add(1, Relaxed)
-                        }
-                    };
+            Some(Heard::Finish(visitor, begun, finish)) => {
+                let visit = Visit {
+                    visitor,
+                    route,
+                    arrival: Arrival::new(waited, Duration::ZERO, sieve),
+                    trip: (begun.welcomed_at, now.saturating_sub(waited)),
                 };
-                line.spawn(finish).detach();
+                let line = begun.greeter.datagrams.lane.strangers.clone();
+                (line.spawn(begun.greeter.finish(begun.handshake, finish, visit))).detach();
             }
         }
         Some(())
@@ -117,14 +162,26 @@ impl Datagrams {
 impl Greeter {
     async fn welcome(self, visitor: Visitor, hello: Vec<u8>, route: Route) {
         let (connections, port) = (self.connections.clone(), self.datagrams.port.clone());
-        let turn = async |hello| connections.turn_at_the_door(visitor.address, hello).await;
-        let welcome = connections.tls.welcome(&hello, turn, &connections.lane);
+        let need = |hello: Option<Hello>| hello.map_or(Need::Only, |it| it.need);
+        let turn = async |hello| {
+            connections
+                .turn_at_the_door(visitor.address, need(hello))
+                .await
+        };
+        let welcome = (connections.tls).welcome((&hello, visitor.address), turn, &connections.lane);
         let Ok(welcome) = timeout(DEADLINE, welcome).await else {
             return;
         };
         let mut lobby = port.openings.lobby.lock();
         let reply = match welcome {
-            Ok((welcome, welcomed)) => lobby.welcome(visitor, &welcome, (self, welcomed)),
+            Ok((welcome, handshake)) => {
+                let begun = Begun {
+                    greeter: self,
+                    handshake,
+                    welcomed_at: port.now(),
+                };
+                lobby.welcome(visitor, &welcome, begun)
+            }
             Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
                 lobby.put_off(visitor, WAIT_FOR_TIME)
             }
@@ -134,29 +191,67 @@ impl Greeter {
         route.send(&reply);
     }
 
-    /// The finish had the address's token, so the session needs no other.
-    fn let_in(&self, finished: Finished, route: Route, arrival: Arrival) -> Option<()> {
+    /// A caller that does not get in is declined. It then dials, and there hears why.
+    async fn finish(self, handshake: Box<Welcomed>, flight: Vec<u8>, visit: Visit) {
+        let (meters, finished) = (&self.datagrams.lane.meters, handshake.finish(&flight));
+        drop(flight);
+        let counter = match async { self.judge(finished?, &visit).await }.await {
+            Some(()) => &meters.handshakes,
+            None => {
+                visit.route.send(&visit.visitor.decline());
+                &meters.handshakes_failed
+            }
+        };
+        counter.fetch_add(1, Relaxed);
+    }
+
+    async fn judge(&self, finished: Finished, visit: &Visit) -> Option<()> {
         let Finished {
-            session,
+            mut session,
+            mut frames,
             caller,
-            greeting,
-            frames,
         } = finished;
+        let (Connections { tls, lane, .. }, early) =
+            (&*self.connections, &self.datagrams.port.openings.early);
+        Some(early.lock())
+            .filter(|it| it.len() < MOST_EARLY.0)?
+            .insert(session.id, Vec::new());
+        let Judged { ruling, caller } = tls.judge(caller, visit.visitor.address, lane).await;
+        let kept = early.lock().remove(&session.id);
+        if let Some(ruling) = ruling {
+            let ruling = Some(wire::encode(&ruling)).filter(|it| it.len() <= MAX_MESSAGE_BYTES)?;
+            sessions::send(&mut session, &Message::Ruling(ruling.into()), &visit.route);
+            if caller.is_none() {
+                sessions::send(&mut session, &Message::Bye, &visit.route);
+                return Some(());
+            }
+        }
+        for mut datagram in kept.into_iter().flatten() {
+            if let Ok(Message::First(more)) = session.open(&mut datagram) {
+                frames.extend_from_slice(&more);
+            }
+        }
+        self.let_in(session, caller?, frames, visit)
+    }
+
+    /// The finish had the address's token, so the session needs no other.
+    fn let_in(
+        &self,
+        session: Session,
+        (caller, greeting): (Caller, Greeting),
+        frames: Vec<u8>,
+        visit: &Visit,
+    ) -> Option<()> {
         let Datagrams {
             lane, port, beats, ..
         } = &*self.datagrams;
         let client = Client::new(lane.clone(), caller, greeting.hello.format)?;
         let client = client.for_session(lane.clone())?;
         let held = client.hold_unsent(frames.len())?;
-        let remote = port.sessions.add(session, client.clone(), Some(route))?;
-        let shared = (port.clone(), beats.clone());
-        let answer = answer(
-            remote,
-            (frames, held),
-            Some(greeting.into()),
-            arrival,
-            shared,
-        );
+        let remote = (port.sessions).add(session, client.clone(), Some(visit.route.clone()))?;
+        port.note_trip(&mut remote.lock(), visit.trip);
+        let (greeting, shared) = (Some(greeting.into()), (port.clone(), beats.clone()));
+        let answer = answer(remote, (frames, held), greeting, visit.arrival, shared);
         client.spawn(answer).detach();
         Some(())
     }

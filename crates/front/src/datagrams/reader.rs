@@ -8,6 +8,7 @@ use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures_util::FutureExt as _;
 use kedge_core::frames::datagram::{
+    opening::is_opening,
     session_of,
     sieve::{self, Sieve},
 };
@@ -29,6 +30,9 @@ const SLACK: (f32, Duration) = (10_000.0, Duration::from_secs(5));
 /// That rate is a mean over about so many counts, so that a burst after a stall keeps no helper.
 const COUNTS_IN_MEAN: f32 = 10.0;
 
+/// Anyone can send openings. While they are one datagram in so many, they are sifted at this part of the queue at which sessions are.
+const OPENINGS: (usize, u32) = (8, 4);
+
 /// What one thread has read lately.
 struct Traffic {
     since: Instant,
@@ -40,9 +44,10 @@ struct Traffic {
     needed_at: Instant,
     began: Instant,
     sieve: Sieve,
+    openings: Sieve,
     /// As it last told its thread.
     backlog: Duration,
-    kernels_limit: u32,
+    kernels_limits: [u32; 2],
 }
 
 impl Datagrams {
@@ -101,7 +106,7 @@ impl Datagrams {
             self.port.is_behind.notify_one();
         }
         let network = self.look_at_network(batch);
-        self.sift(socket, batch.waited(), traffic);
+        self.sift(socket, batch, traffic);
         if batch.count > 1 {
             let heard = batch.datagrams().filter(|it| traffic.sieve.passes(it.0));
             let ids = Vec::from_iter(heard.filter_map(|it| session_of(it.0)));
@@ -112,10 +117,14 @@ impl Datagrams {
     }
 
     /// Only the kernel's queue counts here, since it alone holds up all apps.
-    fn sift(&self, socket: &Socket, waited: Duration, traffic: &mut Traffic) {
+    fn sift(&self, socket: &Socket, batch: &mut Batch, traffic: &mut Traffic) {
+        let (waited, count) = (batch.waited(), batch.count);
+        let is_flooded = waited >= BEHIND
+            && OPENINGS.0 * batch.datagrams().filter(|it| is_opening(it.0)).count() >= count;
         let (sieve, now) = (&mut traffic.sieve, Step::current().began - traffic.began);
         let third_full = socket.holds as f32 / 3.0 / traffic.rate.max(1.0);
         let aim = sieve::QUEUE.min(Duration::from_secs_f32(third_full));
+        (traffic.openings).note(now, waited * u32::from(is_flooded), aim / OPENINGS.1);
         let (has_ended, now) = (sieve.note(now, waited, aim), self.port.now());
         let mut pacer = self.port.pacer.lock();
         if pacer.note(now, waited, sieve) {
@@ -137,8 +146,11 @@ impl Datagrams {
             }
         };
         let has_new_list = std::mem::replace(&mut sieve.spared, spared) != sieve.spared;
-        if (has_new_list || sieve.limit() != traffic.kernels_limit) && socket.sift(sieve).is_ok() {
-            traffic.kernels_limit = sieve.limit();
+        let limits = [sieve.limit(), traffic.openings.limit()];
+        if (has_new_list || limits != traffic.kernels_limits)
+            && socket.sift(sieve, &traffic.openings).is_ok()
+        {
+            traffic.kernels_limits = limits;
         }
         let ignored = (100.0 * (1.0 - sieve.share())).ceil() as u64;
         let paused = self.port.paused_percent.load(Relaxed) * u64::from(paces);
@@ -158,8 +170,9 @@ impl Traffic {
             needed_at: now,
             began: now,
             sieve: Sieve::new(rand::random()),
+            openings: Sieve::new(rand::random()),
             backlog: Duration::ZERO,
-            kernels_limit: u32::MAX,
+            kernels_limits: [u32::MAX; 2],
         }
     }
 

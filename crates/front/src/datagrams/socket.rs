@@ -7,7 +7,11 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use kedge_core::frames::datagram::{DATAGRAM_BYTES, sieve::Sieve};
+use kedge_core::frames::datagram::{
+    DATAGRAM_BYTES,
+    opening::{MARK, OpeningId},
+    sieve::Sieve,
+};
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{SockFilter, SockRef, Type};
 
@@ -66,8 +70,10 @@ impl Socket {
     }
 
     /// Has the kernel drop what [`Sieve::passes`] would, since even reading those could take all the thread's time.
-    pub fn sift(&self, sieve: &Sieve) -> io::Result<()> {
-        let attach = |spared| SockRef::from(&self.udp).attach_filter(&filter(sieve, spared));
+    /// An opening must pass both.
+    pub fn sift(&self, sieve: &Sieve, openings: &Sieve) -> io::Result<()> {
+        let attach =
+            |spared| SockRef::from(&self.udp).attach_filter(&filter(sieve, openings, spared));
         // A kernel may allow less than the list needs.
         attach(sieve.spared.marks()).or_else(|_| attach(&[]))
     }
@@ -98,7 +104,7 @@ impl Socket {
 }
 
 /// Classic BPF, as in the kernel's `networking/filter.rst`.
-fn filter(sieve: &Sieve, spared: &[u32]) -> Vec<SockFilter> {
+fn filter(sieve: &Sieve, openings: &Sieve, spared: &[u32]) -> Vec<SockFilter> {
     const LOAD_WORD: u16 = 0x20;
     const XOR: u16 = 0xa4;
     const MULTIPLY: u16 = 0x24;
@@ -111,6 +117,13 @@ fn filter(sieve: &Sieve, spared: &[u32]) -> Vec<SockFilter> {
     const RUN: usize = 32;
     let plain = |code, value| SockFilter::new(code, 0, 0, value);
     let mut program = vec![
+        plain(LOAD_WORD, UDP_HEADER_BYTES + size_of::<OpeningId>() as u32),
+        SockFilter::new(JUMP_IF_EQUAL, 0, 5, u32::from_be_bytes(MARK)),
+        plain(LOAD_WORD, UDP_HEADER_BYTES),
+        plain(XOR, openings.key.0),
+        plain(MULTIPLY, openings.key.1),
+        SockFilter::new(JUMP_IF_ABOVE, 0, 1, openings.limit()),
+        plain(KEEP_BYTES, 0),
         plain(LOAD_WORD, UDP_HEADER_BYTES),
         plain(XOR, sieve.key.0),
         plain(MULTIPLY, sieve.key.1),
@@ -206,13 +219,17 @@ mod tests {
 
     #[test]
     fn the_kernel_drops_just_what_the_sieve_would() {
-        let (mut sieve, second) = (Sieve::new(rand::random()), Duration::from_secs(1));
-        for step in 0.. {
-            sieve.note(second * step / 20, second / 10, second / 40);
-            if sieve.share() < 0.5 {
-                break;
+        let second = Duration::from_secs(1);
+        let [mut sieve, openings] = [(); 2].map(|()| {
+            let mut sieve = Sieve::new(rand::random());
+            for step in 0.. {
+                sieve.note(second * step / 20, second / 10, second / 40);
+                if sieve.share() < 0.5 {
+                    break;
+                }
             }
-        }
+            sieve
+        });
         let sessions = Vec::from_iter((0..4 * MOST_SPARED).map(|_| rand::random::<u64>()));
         let mut survey = Survey::default();
         for (place, &session) in sessions.iter().enumerate() {
@@ -221,17 +238,21 @@ mod tests {
         sieve.spared = survey.modest().1.into();
         assert_eq!(sieve.spared.marks().len(), MOST_SPARED);
         let socket = Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        (0..2).for_each(|_| socket.sift(&sieve).unwrap());
+        (0..2).for_each(|_| socket.sift(&sieve, &openings).unwrap());
         let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
         sender.connect(socket.udp.local_addr().unwrap()).unwrap();
         socket.udp.set_nonblocking(false).unwrap();
         socket.udp.set_read_timeout(Some(20 * second)).unwrap();
-        for datagram in sessions.into_iter().map(u64::to_le_bytes) {
+        for (id, number) in sessions
+            .into_iter()
+            .flat_map(|id| [(id, [0; 4]), (id, MARK)])
+        {
+            let datagram = [&id.to_le_bytes()[..], &number].concat();
             sender.send(&datagram).unwrap();
-            if sieve.passes(&datagram) {
-                let mut received = [0; 8];
+            if sieve.passes(&datagram) && (number != MARK || openings.passes(&datagram)) {
+                let mut received = [0; 12];
                 socket.udp.recv(&mut received).unwrap();
-                assert_eq!(received, datagram);
+                assert_eq!(received[..], datagram);
             }
         }
     }

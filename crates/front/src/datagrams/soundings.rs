@@ -42,6 +42,13 @@ impl Port {
         (self.pacer.lock().sounder).sound(remote.session.id, app, &mut remote.way, self.now());
     }
 
+    /// An opening's welcome and finish were its first token and echo.
+    pub(super) fn note_trip(&self, remote: &mut Remote, (left, back): (Duration, Duration)) {
+        let sounder = &mut self.pacer.lock().sounder;
+        sounder.sound(remote.session.id, 0, &mut remote.way, left);
+        sounder.echoed(remote.session.id, &mut remote.way, back);
+    }
+
     pub(super) fn hear_echo(&self, remote: &mut Remote, waited: Duration) {
         let arrived = self.now().saturating_sub(waited);
         (self.pacer.lock().sounder).echoed(remote.session.id, &mut remote.way, arrived);

@@ -1,8 +1,9 @@
 //! The same handshake for an [opening](kedge_core::frames::datagram::opening), whose flights come whole.
 
 use std::{
-    io::{self, Read as _},
-    sync::Arc,
+    io::{self, Read as _, Write as _},
+    net::IpAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use kedge_core::{
@@ -12,19 +13,44 @@ use kedge_core::{
     },
     hello::{Hello, pin_among},
     ids::Hash,
+    login::{ALPN as LOGIN_ALPN, Ruling, framed, key_asked},
     policy::Caller,
 };
 use kedge_service::{Lane, Leasing};
-use rustls::{ServerConnection, server::Acceptor};
+use rustls::{
+    HandshakeKind, ServerConnection,
+    pki_types::UnixTime,
+    server::{Acceptor, NoClientAuth, danger::ClientCertVerifier},
+};
 
 use super::{Tls, Verifier};
+use crate::login::Pleading;
 
 /// A handshake between its welcome and its finish.
 pub struct Welcomed {
     connection: ServerConnection,
+    caller: Unjudged,
+}
+
+/// A handshake that is whole.
+pub struct Finished {
+    pub session: Session,
+    /// Its first requests.
+    pub frames: Vec<u8>,
+    pub caller: Unjudged,
+}
+
+pub struct Unjudged {
     verifier: Arc<Verifier>,
     pinned: Option<Hash>,
     greeting: Greeting,
+    pleading: Option<Pleading>,
+}
+
+pub struct Judged {
+    pub ruling: Option<Ruling>,
+    /// If it gets in.
+    pub caller: Option<(Caller, Greeting)>,
 }
 
 /// What a client's first answers need of its hello.
@@ -33,19 +59,11 @@ pub struct Greeting {
     pub leasing: Option<Leasing>,
 }
 
-pub struct Finished {
-    pub session: Session,
-    pub caller: Caller,
-    pub greeting: Greeting,
-    /// Its first requests.
-    pub frames: Vec<u8>,
-}
-
 impl Tls {
     /// Nothing dear is done before `turn`.
     pub async fn welcome(
         &self,
-        mut flight: &[u8],
+        (mut flight, from): (&[u8], IpAddr),
         turn: impl AsyncFnOnce(Option<Hello>) -> io::Result<()>,
         lane: &Lane,
     ) -> io::Result<(Vec<u8>, Box<Welcomed>)> {
@@ -53,61 +71,99 @@ impl Tls {
         while !flight.is_empty() && acceptor.read_tls(&mut flight)? > 0 {}
         let accepted = acceptor.accept().ok().flatten();
         let accepted = accepted.ok_or(io::ErrorKind::InvalidData)?;
-        let hello = accepted.client_hello().alpn().and_then(Hello::read);
-        let hello = hello.ok_or(io::ErrorKind::InvalidData)?;
-        let pinned = accepted.client_hello().alpn().and_then(pin_among);
-        let leasing = self.take_turn(Some(hello), turn, lane).await?;
+        let offers = || accepted.client_hello().alpn().into_iter().flatten();
+        let hello = Hello::read(offers()).ok_or(io::ErrorKind::InvalidData)?;
+        let (pinned, is_login) = (pin_among(offers()), offers().any(|it| it == LOGIN_ALPN));
+        let (asked, mut key) = (key_asked(offers()).filter(|_| is_login), Vec::new());
+        let leasing = match is_login {
+            // It waits for a beat with its plea.
+            true => turn(Some(hello)).await.map(|()| None)?,
+            false => self.take_turn(Some(hello), turn, lane).await?,
+        };
+        if let Some(petition) = asked {
+            let (ruling, _) = lane.petition(from, petition).await;
+            // It gets no finish then.
+            (lane.meters.handshakes)
+                .fetch_add(matches!(ruling, Ruling::Unheard(_)).into(), Relaxed);
+            key = framed(&ruling);
+        }
         let verifier = self.verifier(&accepted.client_hello(), lane);
-        let config = self.config(
-            &accepted.client_hello(),
-            verifier.clone(),
-            &[frames::ALPN],
-            lane,
-        )?;
-        let connection = accepted.into_connection(config);
+        let (judge, protocol): (Arc<dyn ClientCertVerifier>, _) = match is_login {
+            true => (Arc::new(NoClientAuth), LOGIN_ALPN),
+            false => (verifier.clone(), frames::ALPN),
+        };
+        let mut config = self.config(&accepted.client_hello(), judge, &[protocol], lane)?;
+        // Anyone may have the petition key.
+        config.send_half_rtt_data = is_login;
+        let connection = accepted.into_connection(config.into());
         let mut connection = connection.map_err(|(error, _)| io::Error::other(error))?;
+        // After a request for a second hello, the dear work would be the finish's, which waits at no door.
+        if connection.handshake_kind() != Some(HandshakeKind::Full) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        connection.writer().write_all(&key)?;
         let mut welcome = Vec::new();
         while connection.wants_write() {
             connection.write_tls(&mut welcome)?;
         }
-        let welcomed = Welcomed {
-            connection,
+        let caller = Unjudged {
             verifier,
             pinned,
             greeting: Greeting { hello, leasing },
+            pleading: None,
         };
-        Ok((welcome, Box::new(welcomed)))
+        Ok((welcome, Box::new(Welcomed { connection, caller })))
+    }
+
+    /// A login waits for the registry. Its certificate is then held to all that a handshake would have checked.
+    pub async fn judge(&self, caller: Unjudged, from: IpAddr, lane: &Lane) -> Judged {
+        let Unjudged {
+            verifier,
+            pinned,
+            mut greeting,
+            pleading,
+        } = caller;
+        let mut ruling = None;
+        if let Some(pleading) = pleading {
+            self.newcomers.gather(greeting.hello.need, lane).await;
+            let (ruled, holder) = Box::pin(pleading.carry(from, lane, &verifier.algorithms)).await;
+            ruling = Some(ruled);
+            if let Some((leaf, staying)) = holder {
+                _ = verifier.verify_client_cert(&leaf, &[], UnixTime::now());
+                (greeting.hello, greeting.leasing) = (staying.hello, staying.leasing);
+            }
+        }
+        let caller = verifier.caller.get().cloned().map(|mut caller| {
+            caller.pin(pinned);
+            (caller, greeting)
+        });
+        Judged { ruling, caller }
     }
 }
 
 impl Welcomed {
-    /// `None` for any caller that does not get in. It then dials, and there hears why.
-    pub fn finish(mut self, mut flight: &[u8]) -> Option<Finished> {
-        let mut frames = Vec::new();
+    pub fn finish(self, mut flight: &[u8]) -> Option<Finished> {
+        let Self {
+            mut connection,
+            mut caller,
+        } = self;
+        let mut data = Vec::new();
         while !flight.is_empty() {
-            self.connection
-                .read_tls(&mut flight)
-                .ok()
-                .filter(|read| *read > 0)?;
-            let state = self.connection.process_new_packets().ok()?;
-            let mut plain = self
-                .connection
-                .reader()
-                .take(state.plaintext_bytes_to_read() as u64);
-            plain.read_to_end(&mut frames).ok()?;
+            (connection.read_tls(&mut flight).ok()).filter(|read| *read > 0)?;
+            let state = connection.process_new_packets().ok()?;
+            let mut plain = (connection.reader()).take(state.plaintext_bytes_to_read() as u64);
+            plain.read_to_end(&mut data).ok()?;
         }
         // rustls exports nothing until it has checked the caller's signature and the whole handshake.
-        let session = Session::export(
-            |keys, label| self.connection.export_keying_material(keys, label, None),
-            Side::Node,
-        );
-        let (session, mut caller) = (session.ok()?, self.verifier.caller.get()?.clone());
-        caller.pin(self.pinned);
+        let export = |keys, label| connection.export_keying_material(keys, label, None);
+        let (session, mut frames) = (Session::export(export, Side::Node).ok()?, &data[..]);
+        if connection.alpn_protocol() == Some(LOGIN_ALPN) {
+            caller.pleading = Some(Pleading::take(&mut frames, &connection)?);
+        }
         Some(Finished {
             session,
+            frames: frames.into(),
             caller,
-            greeting: self.greeting,
-            frames,
         })
     }
 }

@@ -3,11 +3,13 @@
 use std::net::UdpSocket;
 
 use kedge_core::{
+    crypto::UnsealKey,
     derive::DeriveRequest,
     frames::datagram::{
         DATAGRAM_BYTES, Message, Session, Side,
         opening::{Knock, Told},
     },
+    login::{self, Envelope, Minute, PetitionKey, Plea, Proof, Ruling, Stay, Verdict},
 };
 
 use super::*;
@@ -45,6 +47,12 @@ fn flight(tls: &mut ClientConnection) -> Vec<u8> {
         tls.write_tls(&mut flight).unwrap();
     }
     flight
+}
+
+fn knock(id: u64, hello: Vec<u8>) -> Knock {
+    let mut knock = Knock::new(id);
+    assert!(knock.load(hello));
+    knock
 }
 
 /// Returns the welcome and how many bytes came, or what else the client is told.
@@ -90,7 +98,7 @@ fn serving() -> Port {
 impl Opener {
     fn new(port: &Port, protocols: Vec<Vec<u8>>) -> Self {
         let (socket, mut tls) = (socket(port, 1), port.tls(protocols));
-        let mut knock = Knock::new(rand::random(), flight(&mut tls)).unwrap();
+        let mut knock = knock(rand::random(), flight(&mut tls));
         let hello = knock.datagrams();
         let (Told::Welcome(welcome), bytes) = greet(&mut knock, &socket) else {
             panic!("the node has room");
@@ -113,11 +121,11 @@ impl Opener {
     /// Not yet sent.
     fn finish(mut self, frames: &[u8]) -> (UdpSocket, Knock, Session) {
         self.tls.writer().write_all(frames).unwrap();
-        let knock = self.knock.finish(flight(&mut self.tls)).unwrap();
+        assert!(self.knock.load(flight(&mut self.tls)));
         let export = |keys, label| self.tls.export_keying_material(keys, label, None);
         (
             self.socket,
-            knock,
+            self.knock,
             Session::export(export, Side::Client).unwrap(),
         )
     }
@@ -239,14 +247,132 @@ fn an_openings_first_lease_is_fetched_from_its_hello_on() {
 fn hellos_that_never_finish_cost_a_client_one_more_trip() {
     let port = serving();
     let (junk, own) = (socket(&port, 2), socket(&port, 1));
-    let asks_for_a_token =
-        |id| greet(&mut Knock::new(id, vec![0]).unwrap(), &junk).0 == Told::Repeat;
+    let asks_for_a_token = |id| greet(&mut knock(id, vec![0]), &junk).0 == Told::Repeat;
     assert!((0..10_000).any(asks_for_a_token));
     let mut tls = port.tls(Hello::new(None, Need::Only).protocols());
-    let mut knock = Knock::new(1, flight(&mut tls)).unwrap();
+    let mut knock = knock(1, flight(&mut tls));
     assert!(matches!(
         greet(&mut knock, &own).0,
         Told::Repeat | Told::Welcome(_)
     ));
     assert!(matches!(greet(&mut knock, &own).0, Told::Welcome(_)));
+}
+
+#[test]
+fn a_hello_that_would_need_a_second_is_declined() {
+    let mut port = serving();
+    port.groups = vec![X25519MLKEM768];
+    let mut hello = flight(&mut port.tls(Hello::new(None, Need::Only).protocols()));
+    // Its only key share, with that group's number and length, becomes an unknown group's.
+    let share = hello.windows(4).position(|it| it == [0x11, 0xec, 4, 192]);
+    hello[share.unwrap()] = 0x7a;
+    let told = greet(&mut knock(1, hello), &socket(&port, 1)).0;
+    assert_eq!(told, Told::Declined);
+}
+
+#[test]
+fn a_client_that_has_missed_its_apps_name_is_told_again() {
+    let port = serving();
+    let (socket, knock, mut session) = Opener::plain(&port).finish(&[]);
+    send(&socket, &knock.datagrams());
+    let greeting = frames_in(&mut session, &mut receive(&socket, PATIENCE).unwrap());
+    for (id, is_first) in [(1, true), (2, false)] {
+        let (mut datagram, frames) = (Vec::new(), derive(&port, id).into());
+        let kind = [Message::Frames, Message::First][usize::from(is_first)];
+        session.seal(&kind(frames), &mut datagram);
+        send(&socket, &datagram);
+        let answer = frames_in(&mut session, &mut receive(&socket, PATIENCE).unwrap());
+        assert_eq!(answer.starts_with(&greeting), is_first);
+    }
+}
+
+/// A login whose proof is by `holder`, and whose derive follows the finish. The registry names this certificate, if any.
+/// Returns the proof, and whether that derive is answered.
+fn log_in(
+    port: &mut Port,
+    holder: impl FnOnce(&[u8]) -> Vec<u8>,
+    certificate: Option<&CertifiedKey>,
+) -> (Vec<u8>, bool) {
+    let hello = Hello::new(None, Need::Only).protocols();
+    let opener = Opener::new(port, [hello.clone(), vec![login::ALPN.into()]].concat());
+    let plea = Plea::Signed {
+        wish: login::Wish::Renew,
+        chain: Vec::new(),
+        scheme: 0,
+        signature: Vec::new(),
+    };
+    let key = PetitionKey(UnsealKey::from_seed(&script::key(3)).public());
+    // Any node that has carried it could send it again.
+    let rng = &mut <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(1);
+    let envelope = Envelope::new(rng);
+    let petition = envelope.seal_plea(&plea, &key, rng).unwrap();
+    let export =
+        |bytes, label, context| (opener.tls).export_keying_material(bytes, label, Some(context));
+    let signature = holder(&Proof::to_sign(&kedge_core::wire::encode(&petition), export).unwrap());
+    let proof = Proof {
+        certificate: port.credential.cert[0].to_vec(),
+        scheme: signer_of(&port.credential).scheme().into(),
+        signature: signature.clone(),
+    };
+    let data = [
+        login::framed(&petition),
+        login::framed(&Stay(hello)),
+        login::framed(&proof),
+    ];
+    let (socket, knock, mut session) = opener.finish(&data.concat());
+    send(&socket, &knock.datagrams());
+    let Request::Petition(id, _) = port.next_request() else {
+        panic!("a login asks for a ruling");
+    };
+    let mut early = Vec::new();
+    session.seal(&Message::First(derive(port, 1).into()), &mut early);
+    send(&socket, &early);
+    assert_eq!(receive(&socket, QUIET), None);
+    let minute = Minute::Certified {
+        app: "a".parse().unwrap(),
+        instance: String::new(),
+        is_renewal: false,
+        certificate: certificate.map(|it| it.cert[0].to_vec().into()),
+    };
+    (port.front).ruled(
+        id,
+        envelope.seal_verdict(&Ok(Verdict::Listed), Some(minute), rng),
+    );
+    let mut datagram = receive(&socket, PATIENCE).unwrap();
+    let Ok(Message::Ruling(ruling)) = session.open(&mut datagram) else {
+        panic!("the ruling comes first");
+    };
+    let ruling = kedge_core::wire::decode(&ruling);
+    assert!(matches!(ruling, Ok(Ruling::Sealed { minute: None, .. })));
+    match session
+        .open(&mut receive(&socket, PATIENCE).unwrap())
+        .unwrap()
+    {
+        Message::Frames(frames) => (signature, next_answer(&mut &frames[..]) == (1, None)),
+        other => {
+            assert!(other == Message::Bye);
+            (signature, false)
+        }
+    }
+}
+
+fn signer_of(holder: &CertifiedKey) -> Box<dyn rustls::sign::Signer> {
+    let schemes = (default_provider().signature_verification_algorithms).supported_schemes();
+    holder.key.choose_scheme(&schemes).unwrap()
+}
+
+#[test]
+fn a_login_gets_in_only_with_the_key_of_a_good_certificate_that_the_registry_has_named() {
+    let mut port = serving();
+    let by = |holder: &CertifiedKey| {
+        let signer = signer_of(holder);
+        move |message: &[u8]| signer.sign(message).unwrap()
+    };
+    let (own, unlisted) = (port.credential.clone(), issue(&new_ca("known"), 1));
+    let (proof, is_served) = log_in(&mut port, by(&own), Some(&own));
+    assert!(is_served);
+    assert!(!log_in(&mut port, |_| proof, Some(&own)).1);
+    assert!(!log_in(&mut port, by(&unlisted), Some(&own)).1);
+    assert!(!log_in(&mut port, by(&unlisted), Some(&unlisted)).1);
+    assert!(!log_in(&mut port, by(&own), None).1);
 }

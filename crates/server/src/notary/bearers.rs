@@ -49,6 +49,7 @@ impl Notary {
             app: login.caller.app,
             instance: login.caller.instance,
             is_renewal: false,
+            certificate: None,
         };
         Ok((TokenText::of(&signer.sign(&self.cluster, bearer)), minute))
     }

@@ -18,6 +18,7 @@ use kedge_core::{
     crypto::{Signed, UnsealKey},
     ended::Ending,
     error::{Code, Error},
+    format::Format,
     login::{Envelope, Minute, Petition, PetitionKey, Plea, Publication, Ruling, Verdict, Wish},
     policy::{CaName, Caller, ClientCa, Named, bind_uri},
     trust::{RegistryRoot, TrustRoot},
@@ -201,13 +202,16 @@ impl Notary {
                 "the cluster would refuse the new certificate: {why}"
             ))
         })?;
+        let certificate = bytes::Bytes::from(certificate);
+        let is_for_node = !is_renewal && facts.view.format >= Format::V7;
         let minute = Minute::Certified {
             app,
             instance,
             is_renewal,
+            certificate: is_for_node.then(|| certificate.clone()),
         };
         Ok((
-            Verdict::Certificate(certificate.into()),
+            Verdict::Certificate(certificate),
             Outcome::Certified,
             Some(minute),
         ))

@@ -25,7 +25,7 @@ fn wait_for_links(cluster: &Cluster, sessions: u64, connections: u64) -> Result<
     })
 }
 
-fn harm(cluster: &mut Cluster, harms: &[Harm]) -> Result<Harmed> {
+pub fn harm(cluster: &mut Cluster, harms: &[Harm]) -> Result<Harmed> {
     let rule = |&harm| Rule::new(cluster.client_ips(), cluster.ips(&cluster.nodes()), harm);
     let rules: Vec<_> = harms.iter().map(rule).flat_map(Rule::both_ways).collect();
     cluster.harm(rules)

@@ -3,6 +3,7 @@
 mod arrivals;
 mod library;
 mod node;
+mod openings;
 
 use anyhow::Result;
 use kedge_lab::cluster::Cluster;

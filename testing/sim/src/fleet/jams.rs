@@ -14,7 +14,11 @@ const TIMES: u32 = 3;
 impl Fleet {
     /// With a whole core for each of three nodes.
     async fn behind_tunnels(depth: Duration) -> Self {
-        let mut fleet = Self::sized(Udp::Open, 1, (3, 20));
+        Self::behind_tunnels_from(depth, 1).await
+    }
+
+    async fn behind_tunnels_from(depth: Duration, seed: u64) -> Self {
+        let mut fleet = Self::sized(Udp::Open, seed, (3, 20));
         fleet.settle().await;
         for node in &fleet.nodes {
             *node.tunnel.lock().unwrap() = Some(Tunnel::new(EACH_PACKET, depth));
@@ -118,11 +122,15 @@ async fn clients_that_feel_a_queue_share_datagrams_and_stay_on_time() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "most of the goodput is lost")]
 async fn known_issue_a_deep_queue_takes_ten_seconds_to_drain() {
-    let mut fleet = Fleet::used_to_tunnels(DEEP).await;
-    fleet.change_tunnels(|it| it.each_packet *= TIMES);
-    let span = fleet.run(10, USUAL).await;
-    let goodput = fleet.share(span).await * f64::from(TIMES);
-    assert!(goodput > 0.1, "it has got worse: {goodput}");
+    let mut goodput = 0.0;
+    for seed in 1..=5 {
+        let mut fleet = Fleet::behind_tunnels_from(DEEP, seed).await;
+        assert!(fleet.recovery(9).await > 0.99, "they carry this load");
+        fleet.change_tunnels(|it| it.each_packet *= TIMES);
+        let span = fleet.run(10, USUAL).await;
+        goodput += fleet.share(span).await * f64::from(TIMES) / 5.0;
+    }
+    assert!(goodput > 0.09, "it has got worse: {goodput}");
     assert!(goodput > 0.5, "most of the goodput is lost");
 }
 

@@ -260,7 +260,7 @@ async fn known_issue_clients_whose_own_nodes_fall_silent_together_are_slow_to_tr
     fleet.settle().await;
     let silent = ["node-0", "node-1", "node-2", "node-3"];
     fleet.stall(|entry| silent.contains(&&*entry.address), 100);
-    let late = fleet.stays_late().await;
-    fleet.stays_late_under(8000).await;
+    let late = fleet.stays_late_under(8000).await;
+    fleet.stays_late_under(1).await;
     assert!(late.is_zero(), "some are late for {late:?}");
 }

@@ -2,12 +2,14 @@
 
 use std::{
     io,
-    net::SocketAddr,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
 };
 
+use kedge_core::frames::datagram::DATAGRAM_BYTES;
+use kedge_sockets::source_for;
 use rustix::{io::Errno, net::SendFlags};
 use tokio::{
     io::{Interest, ReadBuf},
@@ -31,6 +33,15 @@ pub(super) enum Carrier {
 }
 
 impl Carrier {
+    pub fn open_to(node: SocketAddr, source: Option<IpAddr>) -> io::Result<Self> {
+        Self::open(local_for(node, source), node)
+    }
+
+    /// Datagrams end to end, all but the last of full size.
+    pub fn send_all(&mut self, datagrams: &[u8]) -> io::Result<()> {
+        (datagrams.chunks(DATAGRAM_BYTES)).try_for_each(|datagram| self.send(datagram))
+    }
+
     /// What the kernel has no room for is lost.
     pub fn send(&mut self, datagram: &[u8]) -> io::Result<()> {
         match self {
@@ -84,6 +95,15 @@ impl Carrier {
         let refusal = Box::pin(async move { drop(watched.ready(Interest::ERROR).await) });
         Ok(Self::Udp { socket, refusal })
     }
+}
+
+/// Where to bind a socket that talks to `target`.
+pub(in crate::driver) fn local_for(target: SocketAddr, source: Option<IpAddr>) -> SocketAddr {
+    let any = match target {
+        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    (source_for(target, source).unwrap_or(any), 0).into()
 }
 
 #[cfg(test)]

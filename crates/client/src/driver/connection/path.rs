@@ -15,7 +15,7 @@ use kedge_core::{
 };
 use tokio::{io::ReadBuf, time::Instant};
 
-use super::carrier::Carrier;
+use super::{carrier::Carrier, finish::Finish};
 
 /// Datagrams have no congestion control, so a client has only this much weight out at a node. The answers
 /// then fit a socket's default buffer, unless most are large. More takes a connection.
@@ -34,6 +34,10 @@ pub(super) struct Path {
     carrier: Carrier,
     /// Once a full datagram has gone each way.
     token: Option<u64>,
+    /// For a short while, if it was opened in datagrams.
+    pub finish: Option<Box<Finish>>,
+    /// Whether the node may keep it after its connection, if any.
+    owes_bye: bool,
     /// How many new tokens have come, and since when.
     moves: (u8, Instant),
     chances: u32,
@@ -79,6 +83,8 @@ impl Path {
             session: Session::new(exported, Side::Client),
             carrier,
             token: None,
+            finish: None,
+            owes_bye: false,
             moves: (0, Instant::now()),
             chances: 0,
             asked: Vec::new(),
@@ -102,7 +108,7 @@ impl Path {
 
     /// Takes ever fewer of its chances. Returns whether this was the first.
     pub fn probe(&mut self) -> io::Result<bool> {
-        self.chances += 1;
+        (self.chances, self.owes_bye) = (self.chances + 1, true);
         if self.chances.is_power_of_two() || self.chances.is_multiple_of(RAREST_PROBES) {
             self.send_token(0, DATAGRAM_BYTES)?;
         }
@@ -165,6 +171,15 @@ impl Path {
         outbox.extend(asked.flat_map(|asked| asked.frame));
     }
 
+    pub fn hand_over_all(&mut self, outbox: &mut Vec<u8>) {
+        outbox.extend(self.asked.drain(..).flat_map(|asked| asked.frame));
+    }
+
+    /// Whether its node has yet to let it in.
+    pub fn is_unopened(&self) -> bool {
+        self.finish.as_ref().is_some_and(|it| !it.is_greeted)
+    }
+
     pub fn has_datagram(&self) -> bool {
         !self.outbox.is_empty()
     }
@@ -174,12 +189,19 @@ impl Path {
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        let frames = std::mem::take(&mut self.outbox);
-        datagram::pack(&frames).try_for_each(|message| self.send(&message))
+        let mut frames = std::mem::take(&mut self.outbox);
+        if let Some(finish) = &mut self.finish {
+            finish.send(&mut frames, &mut self.carrier)?;
+        }
+        let is_first = self.is_unopened();
+        datagram::pack(&frames).try_for_each(|message| match message {
+            Message::Frames(frames) if is_first => self.send(&Message::First(frames)),
+            message => self.send(&message),
+        })
     }
 
     /// Appends whole frames to `replies`, and requests that need a connection to `outbox`. Ready means that
-    /// there may be more.
+    /// there may be more. It fails with `Unsupported` if its opening is declined.
     pub fn poll_read(
         &mut self,
         cx: &mut Context<'_>,
@@ -190,43 +212,83 @@ impl Path {
         for _ in 0..READ_AT_ONCE {
             let mut datagram = ReadBuf::uninit(&mut buffer);
             std::task::ready!(self.carrier.poll_receive(cx, &mut datagram))?;
+            (self.finish)
+                .take_if(|it| it.is_greeted && it.ruling.is_none() && it.ends <= Instant::now());
             // As with TCP, whoever sees the traffic can end it.
-            if datagram.filled() == datagram::reset(self.session.id) {
-                return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
+            let is_reset = datagram.filled() == datagram::reset(self.session.id);
+            match self.finish.as_deref_mut() {
+                Some(finish) if is_reset && Instant::now() < finish.ends => finish.was_reset = true,
+                _ if is_reset => return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into())),
+                _ => {}
             }
-            let Ok(message) = self.session.open(datagram.filled_mut()) else {
-                continue;
-            };
-            self.heard = Instant::now();
-            match message {
-                Message::Frames(frames) => {
-                    let mut rest = &frames[..];
-                    while let Some((id, length)) = frames::outline(rest) {
-                        self.asked.retain(|asked| asked.id != id);
-                        replies.extend_from_slice(&rest[..length]);
-                        rest = &rest[length..];
-                    }
-                }
-                Message::Token { token, .. } => self.prove(token)?,
-                Message::TooLong(id) => self.hand_over(id, outbox),
-                Message::Bye => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
+            if (self.finish.as_mut()).is_some_and(|it| it.is_declined_by(datagram.filled())) {
+                return Poll::Ready(Err(io::ErrorKind::Unsupported.into()));
+            }
+            if let Ok(message) = self.session.open(datagram.filled_mut()) {
+                self.take(message, replies, outbox)?;
+            }
+            if let Some(finish) = &mut self.finish
+                && finish.is_greeted
+                && std::mem::take(&mut finish.was_reset)
+            {
+                self.repeat_all();
             }
         }
         Poll::Ready(Ok(()))
     }
 
+    fn take(
+        &mut self,
+        message: Message<'_>,
+        replies: &mut Vec<u8>,
+        outbox: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        match message {
+            Message::Frames(frames) => {
+                self.owes_bye = true;
+                if self.finish.as_mut().is_some_and(|it| !it.admits(&frames)) {
+                    return Ok(());
+                }
+                let mut rest = &frames[..];
+                while let Some((id, length)) = frames::outline(rest) {
+                    self.asked.retain(|asked| asked.id != id);
+                    replies.extend_from_slice(&rest[..length]);
+                    rest = &rest[length..];
+                }
+            }
+            Message::Ruling(ruling) => {
+                if let Some(pleader) = self.finish.as_mut().and_then(|it| it.ruling.take()) {
+                    _ = pleader.send(ruling.into());
+                }
+                return Ok(());
+            }
+            Message::Token { token, .. } => self.prove(token)?,
+            Message::TooLong(id) => self.hand_over(id, outbox),
+            Message::Bye => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Message::First(_) => {}
+        }
+        self.heard = Instant::now();
+        Ok(())
+    }
+
+    fn repeat_all(&mut self) {
+        let repeated = self.asked.iter().filter(|asked| asked.may_be_copied());
+        self.outbox.extend(repeated.flat_map(|asked| &asked.frame));
+    }
+
     /// A new token means a new address, and the node has dropped what came from there.
     fn prove(&mut self, token: u64) -> io::Result<()> {
-        if self.token.replace(token) != Some(token) {
-            if self.heard - self.moves.1 > MOST_MOVES.1 {
-                self.moves = (0, self.heard);
+        // The first in an opened session is likelier a sounding.
+        let is_opened = self.owes_bye && self.chances == 0;
+        if (self.token.replace(token)).map_or(!is_opened, |old| old != token) {
+            if self.moves.1.elapsed() > MOST_MOVES.1 {
+                self.moves = (0, Instant::now());
             }
             self.moves.0 += 1;
             if self.moves.0 > MOST_MOVES.0 {
                 return Err(io::Error::other("this client's address keeps changing"));
             }
-            let repeated = self.asked.iter().filter(|asked| asked.may_be_copied());
-            self.outbox.extend(repeated.flat_map(|asked| &asked.frame));
+            self.repeat_all();
         }
         self.send_token(token, TOKEN_DATAGRAM_BYTES)
     }
@@ -244,82 +306,17 @@ impl Path {
         }
         let mut datagrams = Vec::new();
         self.session.seal(message, &mut datagrams);
-        (datagrams.chunks(DATAGRAM_BYTES)).try_for_each(|datagram| self.carrier.send(datagram))
+        self.carrier.send_all(&datagrams)
     }
 }
 
 impl Drop for Path {
     fn drop(&mut self) {
-        if self.chances > 0 {
+        if self.owes_bye {
             let _ = self.send(&Message::Bye);
         }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use std::task::Waker;
-
-    use tokio::sync::mpsc::unbounded_channel;
-
-    use super::*;
-    use crate::surroundings::Post;
-
-    #[test]
-    fn a_path_whose_address_changes_with_each_datagram_is_given_up() {
-        let ((to_node, mut sent), (to_client, from_node)) =
-            (unbounded_channel(), unbounded_channel());
-        let mut path = Path::new(&[1; _], Carrier::Simulated(Post { to_node, from_node }));
-        let (mut node, cx) = (
-            Session::new(&[1; _], Side::Node),
-            &mut Context::from_waker(Waker::noop()),
-        );
-        path.probe().unwrap();
-        let gives_up = (1..10).any(|token| {
-            sent.try_recv().expect("it has answered the last");
-            let (mut challenge, datagram_bytes) = (Vec::new(), 0);
-            node.seal(
-                &Message::Token {
-                    token,
-                    datagram_bytes,
-                },
-                &mut challenge,
-            );
-            to_client.send(challenge).unwrap();
-            matches!(
-                path.poll_read(cx, &mut Vec::new(), &mut Vec::new()),
-                Poll::Ready(Err(_))
-            )
-        });
-        assert!(gives_up);
-    }
-
-    #[test]
-    fn a_write_is_not_sent_again_unless_its_call_says_so() {
-        let ((to_node, _sent), (to_client, from_node)) = (unbounded_channel(), unbounded_channel());
-        let mut path = Path::new(&[1; _], Carrier::Simulated(Post { to_node, from_node }));
-        let (mut challenge, mut stream) = (Vec::new(), Vec::new());
-        let token = Message::Token {
-            token: 7,
-            datagram_bytes: 0,
-        };
-        Session::new(&[1; _], Side::Node).seal(&token, &mut challenge);
-        assert!(path.ask(1, b"read", 1, false) && path.ask(2, b"write", 1, true));
-        assert!(!path.ask(3, b"too much", WINDOW, false));
-
-        path.outbox.clear();
-        path.hand_over_unheard(&mut stream);
-        assert_eq!(stream, b"read");
-
-        path.ask(3, b"other read", 1, false);
-        path.outbox.clear();
-        to_client.send(challenge).unwrap();
-        let cx = &mut Context::from_waker(Waker::noop());
-        assert!(
-            path.poll_read(cx, &mut Vec::new(), &mut stream)
-                .is_pending()
-        );
-        path.repeat(2, Instant::now());
-        assert_eq!(path.outbox, b"other readwrite");
-    }
-}
+mod tests;

@@ -19,7 +19,7 @@ const LINGER: Duration = Duration::from_secs(30);
 
 /// Why a connection that rests should get a stream, although no request waits for one.
 #[derive(Clone, Copy)]
-pub(in crate::driver) enum Waking {
+pub(crate) enum Waking {
     Busy,
     /// Datagrams may no longer get through. It lapses if one comes after this.
     Doubted(Instant),
@@ -104,7 +104,7 @@ impl Connection {
     /// Returns whether it can go on resting.
     pub fn do_without_stream(&mut self) -> bool {
         self.waking = None;
-        self.outbox.is_empty()
+        self.outbox.is_empty() && self.path.is_some()
     }
 
     /// When a request that may have been lost was last sent.
@@ -168,6 +168,12 @@ impl Connection {
     /// Fails unless it had no more use for it.
     fn lose_path(&mut self, error: io::Error) -> io::Result<()> {
         match self.path.take() {
+            // No write is among its requests, since the node has not named the client's app.
+            Some(mut path) if error.kind() == io::ErrorKind::Unsupported && path.is_unopened() => {
+                path.hand_over_all(&mut self.outbox);
+                (self.waking, self.is_declined) = (Some(Waking::Busy), true);
+                Ok(())
+            }
             Some(path) if self.is_resting() || path.is_waiting() => Err(error),
             _ => Ok(()),
         }
@@ -193,21 +199,9 @@ mod tests {
             (unbounded_channel(), unbounded_channel());
         let (carrier, (ours, mut theirs)) =
             (Carrier::Simulated(Post { to_node, from_node }), duplex(8));
-        let mut connection = Connection {
-            stream: Some(Box::new(BufReader::new(ours))),
-            offered: Some(path::Path::new(&[1; _], carrier)),
-            has_answered: false,
-            path: None,
-            needed: None,
-            waking: None,
-            incarnation: IncarnationId([0; _]),
-            handshake: Duration::ZERO,
-            inbox: Vec::new(),
-            outbox: Vec::new(),
-            written: 0,
-            is_full: false,
-            drained: None,
-        };
+        let mut connection = Connection::new(IncarnationId([0; _]), Duration::ZERO);
+        connection.stream = Some(Box::new(BufReader::new(ours)));
+        connection.offered = Some(path::Path::new(&[1; _], carrier));
         connection.settle(true, Instant::now());
         assert!(sent.try_recv().is_err());
         theirs.write_all(&[0]).await.unwrap();

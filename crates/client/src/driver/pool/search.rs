@@ -10,7 +10,7 @@ use super::{MAX_LINKS, Pool, STALL, dials::Dial};
 use crate::{
     driver::{
         beacon::{Beacon, News},
-        credit::Claim,
+        credit::{Claim, DIAL_SPREAD},
         link::{Health, Link, LinkId},
     },
     surroundings::random,
@@ -41,12 +41,20 @@ impl Pool {
         let count = silent_since.clone().count() as u32;
         // Sessions are called back, so a crowd need not all dial to learn that its nodes are only stalled.
         let rests = self.links.iter().any(|link| link.connection.is_resting());
-        let delay = self.credit.dial_delay * u32::from(rests && count > 1);
+        let delay = self.search_delay() * u32::from(rests && count > 1);
         Some(silent_since.max()? + DOUBT * count.pow(2) + delay)
+    }
+
+    /// What a crowd's client adds to each wait before it looks for another node. A tap costs no more than a probe.
+    pub(super) fn search_delay(&self) -> Duration {
+        self.credit.dial_delay / if self.opens { DIAL_SPREAD } else { 1 }
     }
 
     /// Opens one more link, for a request that has tried them all. Returns when to ask again.
     pub fn reach_further(&mut self, leased: bool, now: Instant) -> Instant {
+        if self.login.is_some() {
+            return now + DIAL_PATIENCE;
+        }
         // A client that has had a lease needs the beacon only if it has lost every node.
         let is_adrift = !leased && (self.atlas.is_blank() || self.has_lost_all(now));
         if is_adrift && !self.atlas.is_blank() {

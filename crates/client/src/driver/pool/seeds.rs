@@ -37,9 +37,11 @@ impl Seeds {
         }
     }
 
-    /// Its node comes first, whatever the registry lists meanwhile.
-    pub fn keep(&mut self, kept: Kept) {
-        (self.kept, self.is_listeds_turn) = (Some(kept.into()), false);
+    /// The node that has just carried a login comes first, whatever the registry lists meanwhile, so that no bad one is waited for twice.
+    pub fn begin_at(&mut self, address: String, kept: Option<Box<Kept>>) {
+        let others = self.all.iter().filter(|it| **it != address).cloned();
+        self.all = [address.clone()].into_iter().chain(others).collect();
+        (self.kept, self.is_listeds_turn) = (kept, false);
     }
 
     pub fn replicas(&self) -> Vec<String> {

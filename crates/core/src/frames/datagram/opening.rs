@@ -4,6 +4,8 @@
 //! requests. Both then export the session, as from a connection. These three *flights* are cut into pieces, and only
 //! the client repeats any. Nothing here is secret or trusted: TLS takes the carrier for hostile.
 //!
+//! A client can *tap* first, which shows for two short datagrams whether a node is there, and how far.
+//!
 //! A datagram is the opening's id (8 bytes), a number that no session reaches (4), a kind (1), a place among the
 //! flight's pieces (1), the flight's length (2), a token (8), and the piece. A node that takes no opening answers with
 //! a [reset](super::reset), as release 0.6.0 does, and the client then dials.
@@ -20,11 +22,16 @@ pub use self::{
 use super::DATAGRAM_BYTES;
 
 /// In the place of a session's number.
-const MARK: [u8; 4] = [0xff; 4];
+pub const MARK: [u8; 4] = [0xff; 4];
 const HEADER_BYTES: usize = 24;
 const PIECE_BYTES: usize = DATAGRAM_BYTES - HEADER_BYTES;
 /// The kind that asks for the hello again. In the place of a length it has a wait, in milliseconds.
 const AGAIN: u8 = 3;
+const TAP: u8 = 4;
+/// Answers a tap, or a hello that is still waiting. In the place of a length it says whether the node is cut off.
+const HERE: u8 = 5;
+/// The client will send no finish.
+const LEAVE: u8 = 6;
 
 /// The client's choice, at random.
 pub type OpeningId = u64;
@@ -47,6 +54,9 @@ struct Label {
 enum Content<'a> {
     Piece(Piece<'a>),
     Again(Duration),
+    Tap,
+    Here { is_cut_off: bool },
+    Leave,
 }
 
 struct Piece<'a> {
@@ -110,6 +120,17 @@ impl Label {
         self.header([AGAIN, 0], wait.as_millis().try_into().unwrap_or(u16::MAX))
     }
 
+    /// As long as a session's shortest datagram, so that release 0.6.0 declines it.
+    fn tap(self) -> Vec<u8> {
+        let mut tap = self.header([TAP, 0], 0);
+        tap.resize(super::OVERHEAD_BYTES, 0);
+        tap
+    }
+
+    fn here(self, is_cut_off: bool) -> Vec<u8> {
+        self.header([HERE, 0], is_cut_off.into())
+    }
+
     fn header(self, lead: [u8; 2], length: u16) -> Vec<u8> {
         let (id, token) = (self.id.to_le_bytes(), self.token.to_le_bytes());
         [&id[..], &MARK, &lead, &length.to_le_bytes(), &token].concat()
@@ -125,10 +146,20 @@ fn parse(datagram: &[u8]) -> Option<(Label, Content<'_>)> {
         id: u64::from_le_bytes(*id),
         token: u64::from_le_bytes(*token),
     };
-    if kind == AGAIN {
-        return Some((label, Content::Again(Duration::from_millis(length.into()))));
-    }
-    let (flight, flight_bytes) = (*Flight::ALL.get(usize::from(kind))?, usize::from(length));
+    let (flight, flight_bytes) = match kind {
+        AGAIN => return Some((label, Content::Again(Duration::from_millis(length.into())))),
+        TAP => return Some((label, Content::Tap)),
+        HERE => {
+            return Some((
+                label,
+                Content::Here {
+                    is_cut_off: length > 0,
+                },
+            ));
+        }
+        LEAVE => return Some((label, Content::Leave)),
+        _ => (*Flight::ALL.get(usize::from(kind))?, usize::from(length)),
+    };
     let body_bytes = (flight_bytes.saturating_sub(place * PIECE_BYTES)).min(PIECE_BYTES);
     if !flight.fits(flight_bytes) || body_bytes == 0 || rest.len() != flight.padded(body_bytes) {
         return None;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Content, Flight, Gathering, Label, OpeningId, parse};
+use super::{Content, Flight, Gathering, LEAVE, Label, OpeningId, parse};
 use crate::frames::datagram::reset;
 
 /// One repeat returns a token, and one pays for a long welcome. The third is for an answer that came twice.
@@ -20,6 +20,10 @@ pub struct Knock {
 /// Only a welcome can be checked, by TLS. The rest is the word of anyone who sees the traffic.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Told {
+    /// The node hears. If it is cut off, it can carry no plea to the registry.
+    Here {
+        is_cut_off: bool,
+    },
     /// Send the datagrams again, at once.
     Repeat,
     /// Begin no new opening at this node for so long.
@@ -30,14 +34,36 @@ pub enum Told {
 }
 
 impl Knock {
-    /// `None` if the hello needs a connection.
-    pub fn new(id: OpeningId, hello: Vec<u8>) -> Option<Self> {
-        Flight::Hello.fits(hello.len()).then(|| Self {
+    pub fn new(id: OpeningId) -> Self {
+        Self {
             label: Label { id, token: 0 },
-            flight: (Flight::Hello, hello),
+            flight: (Flight::Hello, Vec::new()),
             welcome: Some(Gathering::default()),
             repeats_asked: 0,
-        })
+        }
+    }
+
+    pub fn tap(&self) -> Vec<u8> {
+        self.label.tap()
+    }
+
+    /// Frees the place of its hello, once the node has said anything.
+    pub fn leave(&self) -> Vec<u8> {
+        self.label.header([LEAVE, 0], 0)
+    }
+
+    /// Takes the hello, or after the welcome the finish. Returns whether it fits; if not, it needs a connection.
+    #[must_use]
+    pub fn load(&mut self, flight: Vec<u8>) -> bool {
+        let kind = self
+            .welcome
+            .as_ref()
+            .map_or(Flight::Finish, |_| Flight::Hello);
+        let fits = kind.fits(flight.len());
+        if fits {
+            self.flight = (kind, flight);
+        }
+        fits
     }
 
     /// What to send now, and again if nothing comes, end to end.
@@ -65,15 +91,10 @@ impl Knock {
                 self.welcome = None;
                 Told::Welcome(whole)
             }
-            Content::Piece(_) => return None,
+            Content::Here { is_cut_off } => Told::Here { is_cut_off },
+            Content::Piece(_) | Content::Tap | Content::Leave => return None,
         };
         self.label = label;
         Some(told)
-    }
-
-    /// After the welcome. `None` if the finish needs a connection.
-    pub fn finish(mut self, finish: Vec<u8>) -> Option<Self> {
-        self.flight = (Flight::Finish, finish);
-        Flight::Finish.fits(self.flight.1.len()).then_some(self)
     }
 }

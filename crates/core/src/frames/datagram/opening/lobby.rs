@@ -42,6 +42,8 @@ pub struct Visitor {
 pub enum Heard<T> {
     /// Datagrams for the sender, end to end.
     Reply(Vec<u8>),
+    /// Answer with [`Lobby::here`] or [`Visitor::decline`].
+    Tap(Visitor),
     /// Answer with [`Lobby::welcome`], [`Lobby::put_off`] or [`Visitor::decline`].
     Hello(Visitor, Vec<u8>),
     /// The lobby has forgotten this opening.
@@ -85,21 +87,26 @@ impl<T> Lobby<T> {
     }
 
     pub fn hear(&mut self, datagram: &[u8], address: IpAddr, now: Duration) -> Option<Heard<T>> {
-        let (Label { id, token }, Content::Piece(piece)) = parse(datagram)? else {
-            return None;
-        };
+        let (Label { id, token }, content) = parse(datagram)?;
         self.expire(now);
         let visitor = Visitor { id, address };
         let label = self.label(visitor);
         let is_proven = token == label.token;
-        match piece.flight {
-            Flight::Hello => match self.admit(visitor, is_proven, now) {
-                Ok(opening) => opening.hear_hello(&piece, datagram.len(), visitor, label),
-                Err(wait) => (piece.place == 0).then(|| Heard::Reply(label.again(wait))),
-            },
+        match content {
+            Content::Tap => Some(Heard::Tap(visitor)),
+            Content::Piece(piece) if piece.flight == Flight::Hello => {
+                match self.admit(visitor, is_proven, now) {
+                    Ok(opening) => opening.hear_hello(&piece, datagram.len(), visitor, label),
+                    Err(wait) => (piece.place == 0).then(|| Heard::Reply(label.again(wait))),
+                }
+            }
             // † Else a forger could free the places of its hellos. This also proves the session's address.
-            Flight::Finish if is_proven => self.hear_finish(&piece, visitor),
-            Flight::Finish | Flight::Welcome => None,
+            _ if !is_proven => None,
+            Content::Piece(piece) if piece.flight == Flight::Finish => {
+                self.hear_finish(&piece, visitor)
+            }
+            Content::Leave => self.remove(visitor).and(None),
+            Content::Piece(_) | Content::Again(_) | Content::Here { .. } => None,
         }
     }
 
@@ -119,9 +126,14 @@ impl<T> Lobby<T> {
         }
     }
 
-    /// The datagram for a visitor for whom the node has no time.
-    pub fn put_off(&self, visitor: Visitor, wait: Duration) -> Vec<u8> {
-        (self.label(visitor)).again(wait.max(Duration::from_millis(1)))
+    pub fn here(&self, visitor: Visitor, is_cut_off: bool) -> Vec<u8> {
+        self.label(visitor).here(is_cut_off)
+    }
+
+    /// The datagram for a visitor for whom the node has no time. Its hello has caused no handshake, so it leaves its place.
+    pub fn put_off(&mut self, visitor: Visitor, wait: Duration) -> Vec<u8> {
+        self.remove(visitor);
+        self.label(visitor).again(wait)
     }
 
     /// Also while nothing comes, so that no handshake's keys stay in memory.
@@ -209,13 +221,13 @@ impl<T> Opening<T> {
 
     /// The same welcome each time, since a second handshake's pieces would not fit the first's.
     fn reply(&mut self, label: Label) -> Option<Vec<u8>> {
-        let Stage::Welcomed { datagrams, .. } = &self.stage else {
-            return None;
-        };
-        // † Else a forged hello would aim more bytes at an address than it has itself.
-        let reply = match datagrams.len() <= self.credit {
-            true => datagrams.clone(),
-            false => label.again(Duration::ZERO),
+        let reply = match &self.stage {
+            // † Else a forged hello would aim more bytes at an address than it has itself.
+            Stage::Welcomed { datagrams, .. } if datagrams.len() <= self.credit => {
+                datagrams.clone()
+            }
+            Stage::Welcomed { .. } => label.again(Duration::ZERO),
+            Stage::Hello(_) | Stage::AtWork => label.here(false),
         };
         self.credit = self.credit.checked_sub(reply.len())?;
         Some(reply)

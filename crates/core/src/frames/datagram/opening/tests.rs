@@ -27,7 +27,12 @@ fn bytes(count: usize) -> Vec<u8> {
 }
 
 fn knock(id: usize) -> Knock {
-    Knock::new(id as u64, bytes(HELLO_BYTES)).unwrap()
+    loaded(Knock::new(id as u64), HELLO_BYTES)
+}
+
+fn loaded(mut knock: Knock, flight_bytes: usize) -> Knock {
+    assert!(knock.load(bytes(flight_bytes)));
+    knock
 }
 
 fn send(knock: &Knock, lobby: &mut Lobby<()>, from: IpAddr, now: Duration) -> Option<Heard<()>> {
@@ -51,14 +56,14 @@ fn greet(knock: &mut Knock, lobby: &mut Lobby<()>, from: IpAddr, welcome: usize)
                 lobby.welcome(visitor, &bytes(welcome), ())
             }
             Heard::Reply(reply) => reply,
-            Heard::Finish(..) => panic!("it has sent none"),
+            Heard::Finish(..) | Heard::Tap(_) => panic!("it has sent none"),
         };
         Some((tell(knock, &reply).unwrap(), trips)).filter(|it| it.0 != Told::Repeat)
     };
     (1..10).find_map(trip).unwrap()
 }
 
-/// How many of so many forged hellos reach TLS. Each fails there or is welcomed, and is followed by a forged finish.
+/// How many of so many forged hellos reach TLS. Each fails there or is welcomed, and is followed by a forged leave and finish.
 fn flood(lobby: &mut Lobby<()>, count: usize, now: Duration) -> usize {
     let reaches_tls = |&number: &usize| {
         let (knock, from) = (knock(number), host(1000 + number));
@@ -68,10 +73,13 @@ fn flood(lobby: &mut Lobby<()>, count: usize, now: Duration) -> usize {
         if number % 2 == 0 {
             lobby.welcome(visitor, b"welcome", ());
         }
-        assert_eq!(
-            send(&knock.finish(bytes(9)).unwrap(), lobby, from, now),
-            None
-        );
+        assert_eq!(lobby.hear(&knock.leave(), from, now), None);
+        let finish = Label {
+            id: visitor.id,
+            token: 0,
+        }
+        .cut(Flight::Finish, b"tls");
+        assert_eq!(lobby.hear(&finish, from, now), None);
         true
     };
     (0..count).filter(reaches_tls).count()
@@ -96,7 +104,7 @@ fn a_finish_is_taken_once_and_only_from_where_the_welcome_went() {
     let (mut lobby, mut knock) = (lobby(), knock(1));
     let welcomed = greet(&mut knock, &mut lobby, host(1), 2000);
     assert_eq!(welcomed, (Told::Welcome(bytes(2000)), 1));
-    let knock = knock.finish(bytes(3000)).unwrap();
+    let knock = loaded(knock, 3000);
     assert_eq!(send(&knock, &mut lobby, host(2), START), None);
     let finished = Some(Heard::Finish(
         Visitor {
@@ -116,7 +124,8 @@ fn a_lost_welcome_is_sent_again_without_a_second_handshake() {
     let Some(Heard::Hello(visitor, _)) = send(&knock, &mut lobby, host(1), START) else {
         panic!("the hello is whole");
     };
-    assert_eq!(send(&knock, &mut lobby, host(1), START), None);
+    let here = Heard::Reply(lobby.here(visitor, false));
+    assert_eq!(send(&knock, &mut lobby, host(1), START), Some(here));
     let welcome = lobby.welcome(visitor, &bytes(2000), ());
     let again = send(&knock, &mut lobby, host(1), START);
     assert_eq!(again, Some(Heard::Reply(welcome)));
@@ -146,8 +155,38 @@ fn openings_that_finish_leave_their_places() {
     for id in 0..2 * PLACES {
         let mut knock = knock(id);
         assert_eq!(greet(&mut knock, &mut lobby, host(1), 9).1, 1);
-        assert!(send(&knock.finish(bytes(9)).unwrap(), &mut lobby, host(1), START).is_some());
+        assert!(send(&loaded(knock, 9), &mut lobby, host(1), START).is_some());
     }
+}
+
+#[test]
+fn openings_that_leave_or_are_put_off_free_their_places() {
+    let mut lobby = lobby();
+    for id in 0..PLACES {
+        let mut knock = knock(id);
+        if id % 2 == 0 {
+            assert_eq!(greet(&mut knock, &mut lobby, host(1), 9).1, 1);
+            assert_eq!(lobby.hear(&knock.leave(), host(1), START), None);
+        } else if let Some(Heard::Hello(visitor, _)) = send(&knock, &mut lobby, host(1), START) {
+            lobby.put_off(visitor, LIFETIME);
+        }
+    }
+    assert_eq!(flood(&mut lobby, PLACES, START), MOST_UNPROVEN);
+}
+
+#[test]
+fn a_tap_gets_fewer_bytes_and_a_token_that_passes_a_flood() {
+    let (mut lobby, mut knock) = (lobby(), knock(1));
+    flood(&mut lobby, PLACES, START);
+    let Some(Heard::Tap(visitor)) = lobby.hear(&knock.tap(), host(1), START) else {
+        panic!("it is a tap");
+    };
+    for is_cut_off in [true, false] {
+        let here = lobby.here(visitor, is_cut_off);
+        assert!(here.len() <= HEADER_BYTES);
+        assert_eq!(knock.hear(&here), Some(Told::Here { is_cut_off }));
+    }
+    assert_eq!(greet(&mut knock, &mut lobby, host(1), 2000).1, 1);
 }
 
 #[test]
@@ -168,6 +207,7 @@ fn a_node_without_openings_declines_and_no_session_opens_one() {
     assert_eq!(knock.hear(&reset(8)), None);
     let answer = reset(session_of(hello).unwrap());
     assert_eq!(knock.hear(&answer), Some(Told::Declined));
+    assert_eq!(session_of(&knock.tap()), session_of(hello));
     assert!(Session::new(&[1; _], Side::Node).open(hello).is_err());
 }
 

@@ -1,0 +1,37 @@
+# A login in an opening
+
+## Problem
+When a region was lost, nearly all that was still late were its new clients' first keys. A login abroad took TCP's trip, TLS's, one for the petition key, the plea's with a quorum's round, and one for the key: about 400 ms, against 250.
+Frozen nodes at home added 50 ms each, since their kernels take connections. At full size that was 4,500 to 6,500 late requests a fault, against a budget of 1,450.
+
+## What each trip became
+| Step | Before | Now |
+|---|---|---|
+| Choosing a node | TCP's race, 8 ms apart | Taps, 2 ms apart. If none at home has answered in 10 ms, hellos go to all, so choosing costs no trip |
+| The petition key | A trip | It comes with the welcome, as TLS's early server data. It is signed, and no secret |
+| The plea | A trip and a round | The same, in the finish |
+| Showing the certificate | A trip, with the first request | None. The finish has the new key's signature over TLS's exporter, and the registry's minute gives the node the certificate |
+| The first request | After the ruling | As soon as a quorum's beacons list the node. The node keeps four datagrams until it has the ruling |
+
+So the driver now starts before the login has passed. It has no certificate to dial with, and the login hands it each opening that carries a plea.
+
+No rule has changed. The registry judges the token after its round, the node logs the minute before it answers, and then holds the certificate to the same verifier as a handshake's. The signature matters since any node that has carried a plea could repeat it in an opening of its own.
+At format 6 the minute has no certificate. The node says goodbye after the ruling, and the client opens again, which is still one trip fewer than before.
+
+## Options that were not built
+| Option | First key with us-west, us-east or eu-west lost, by arithmetic | Why not |
+|---|---|---|
+| As built | 220, 280, 235 ms | |
+| The plea beside the hello | 215, 215, 230 | The token would lose its hybrid, forward-secret wrapping |
+| Only a hash of the plea beside the hello, to start the round | The same | The registry would keep rounds for pleas that have not come, and a forged hello would cost it one. It needs a model and a review |
+| A provisional certificate, without a round | 215, 155, 230 | It lets in a token that has just ended, unless it ends with that token. The beacons' quorum takes 140 ms anyway |
+| The petition key in the profile | No gain now | 0.6.0 refuses a profile with an unknown field |
+| Hellos in place of taps | No gain | A profile's seeds are shuffled, so two of three logins would make a far node sign for nothing |
+
+**With us-east lost, new clients stay late.** Their nearest node is 65 ms away, and its quorum 140, so two trips and a round are 270 ms. Only a round that starts with the hello can mend that.
+
+## Copies of a plea
+A plea that had no ruling after 200 ms went to a second node. At full size there were 1.75 certificates for each login, and the copies helped to swamp one replica.
+A copy can't make that derive on time any more, so it pays only if the first node has failed. The client now taps that node every 200 ms, and goes on if it is silent or cut off, or after a second.
+
+A node's word that it is cut off is a hint, which anyone can forge. So if all say that, the client asks the first all the same, and gets its error inside TLS.
