@@ -147,6 +147,77 @@ fn witnesses_outlast_new_admins_and_are_removed_in_a_running_cluster() {
     cluster.await_safe();
 }
 
+#[test]
+fn a_repeat_that_finds_nothing_to_do_still_waits_for_the_witnesses() {
+    let mut cluster = start();
+    put(&cluster, "old");
+    let folder = tempfile::tempdir().unwrap();
+    let file = |name: &str, text: &str| {
+        fs::write(folder.path().join(name), text).unwrap();
+        folder.path().join(name).display().to_string()
+    };
+    let policy = file("policy.toml", &cluster.admin(&["policy", "export"]).ok());
+    let secrets = file("secrets.env", "name=new\n");
+    let share = ["app", "share", "demo", "--with", "other", "name"];
+    cluster.admin(&share).ok();
+    let off = cluster.manifest.witnesses[..2].to_vec();
+    off.iter().for_each(|it| cluster.kill(it));
+
+    let apply = |it: &Cluster| it.admin(&["policy", "apply", &policy, "--yes"]);
+    let import = |it: &Cluster| {
+        it.kedge("demo")
+            .args(["import", &secrets, "--overwrite"])
+            .run()
+    };
+    assert_ne!(cluster.curl("demo", 0).put("name", "new").status, 200);
+    std::thread::scope(|scope| {
+        scope.spawn(|| import(&cluster).fails(6, "witnesses"));
+        apply(&cluster).fails(6, "the witnesses have not confirmed");
+        apply(&cluster).fails(6, "the witnesses have not confirmed");
+    });
+    off.iter().for_each(|it| cluster.restart(it));
+    assert!(apply(&cluster).ok().contains("Nothing to change"));
+    assert!(import(&cluster).ok().contains("1 unchanged"));
+}
+
+#[test]
+fn a_witness_gets_only_an_address_at_which_it_has_answered() {
+    let mut cluster = start();
+    let witnesses = cluster.manifest.witnesses.clone();
+    let set_first = |cluster: &Cluster, first: &str| {
+        let others = [&witnesses[1], &witnesses[2]].map(name);
+        cluster.admin(&["witness", "set", first, &others[0], &others[1]])
+    };
+    let astray = name(&witnesses[0]).replace(&witnesses[0].address, &witnesses[1].address);
+    set_first(&cluster, &astray).fails(1, "still answers there");
+
+    let renamed = name(&witnesses[0]).replace("127.0.0.1", "localhost");
+    cluster.kill(&witnesses[0]);
+    await_advice(&cluster, "without one more");
+    set_first(&cluster, &astray).fails(6, "no witness with that id answers");
+    let mut set = crate::common::kedge(&cluster.manifest.admin);
+    set.args(["witness", "set", &renamed]);
+    set.args([&witnesses[1], &witnesses[2]].map(name));
+    let set = std::thread::spawn(move || set.run());
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    cluster.restart(&witnesses[0]);
+    set.join().unwrap().ok();
+    await_advice(&cluster, "localhost");
+}
+
+#[test]
+#[should_panic(expected = "every write after version 0")]
+fn known_issue_a_loss_from_before_a_restart_is_overstated() {
+    let mut cluster = start();
+    put(&cluster, "kept");
+    while_stopped(&mut cluster, copy);
+    put(&cluster, "lost");
+    while_stopped(&mut cluster, put_back);
+    await_advice(&cluster, "the registry has gone back");
+    let shown = cluster.admin(&["recover", "--accept-loss"]).stderr;
+    assert!(!shown.contains("after version 0"), "{shown}");
+}
+
 #[tokio::test]
 async fn a_witness_takes_nothing_from_a_link_that_is_no_replicas() {
     let cluster = start();

@@ -80,9 +80,9 @@ impl Witnessing {
     }
 
     fn asked<'a>(&'a self, state: &'a State) -> impl Iterator<Item = &'a Witness> {
-        let named = state.witnesses();
-        let others = (self.candidates.0.iter()).filter(|it| named.all().all(|own| own != *it));
-        named.all().chain(others)
+        // A link goes by the id, so one that moves is dialled only at its new address.
+        let stays = |it: &&Witness| self.candidates.0.iter().all(|new| new.id != it.id);
+        (state.witnesses().all().filter(stays)).chain(&self.candidates.0)
     }
 }
 
@@ -203,8 +203,14 @@ impl Registry {
     fn are_witnesses_stalled(&self) -> bool {
         let (it, now) = (&self.witnessing, self.now());
         let is_recent = |at: Duration| now < at + STALLED_AFTER;
-        let answers = |id: &WitnessId| it.records.heard_at(id).or(it.since).is_some_and(is_recent);
+        let answers = |id: &WitnessId| self.may_answer(id);
         !self.state().witnesses().are_most(answers) || !it.cover.waits_since().is_none_or(is_recent)
+    }
+
+    /// It has lately, or this replica has only begun to ask.
+    fn may_answer(&self, id: &WitnessId) -> bool {
+        let heard_at = (self.witnessing.records.heard_at(id)).or(self.witnessing.since);
+        heard_at.is_some_and(|at| self.now() < at + STALLED_AFTER)
     }
 
     /// A key node has writes to answer, and knows only this version to be witnessed.
@@ -238,6 +244,18 @@ impl Registry {
 
     /// Those that must answer before an order names them. Fails if one remembers another history.
     pub(crate) fn try_witnesses(&mut self, members: &[Witness]) -> Result<(), String> {
+        let is_tried = |it: &Witness| self.witnessing.candidates.0.contains(it);
+        let moves = |old: &&Witness| {
+            (members.iter()).any(|new| new.id == old.id && new != *old && !is_tried(new))
+        };
+        // † Its link would answer for any address, and the next restart would find no witness.
+        let moved = Vec::from_iter(self.state().witnesses().all().filter(moves));
+        if let Some(it) = moved.iter().find(|it| self.may_answer(&it.id)) {
+            return Err(format!(
+                "the witness at {} still answers there, so its new address can't be tried: stop it, run this again, and then start it",
+                it.address
+            ));
+        }
         let it = &mut self.witnessing;
         if it.candidates.0 != members {
             it.ask_now();

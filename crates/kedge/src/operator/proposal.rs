@@ -195,9 +195,10 @@ impl Command {
                 proposal.cut_off = cut_off.clone();
                 if let Change::Admins(admins) = &proposal.change
                     // Only the registry can say so: the profile also knows of orders that were lost.
-                    && (operator.confirmed_status()?)
-                        .is_some_and(|it| it.view.policy.admins == admins.statement)
+                    && let Some(status) = operator.confirmed_status()?
+                    && status.view.policy.admins == admins.statement
                 {
+                    super::registry::Registry::connect(operator)?.vouch_for(&status)?;
                     let text = "Nothing changed, since these are the admins already.";
                     return Ok(Report::new(text, json!({"changed": false})));
                 }

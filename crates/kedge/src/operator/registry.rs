@@ -186,6 +186,24 @@ impl Registry {
         }
     }
 
+    /// For a command that finds no order needed. An earlier run's may show in the view, and yet be lost unnoticed.
+    pub fn vouch_for(&self, status: &Status) -> Result<()> {
+        let (deadline, mut is_safe) = (Instant::now() + PATIENCE, !status.witnesses.lack_an_order);
+        while !is_safe {
+            let why = "that is in effect, but the witnesses have not confirmed it, so a rollback could undo it: see `kedge status`";
+            ensure!(
+                Instant::now() < deadline,
+                Error::new(Code::OutcomeUnknown, why)
+            );
+            thread::sleep(PAUSE);
+            // A registry that has gone back meanwhile may lack it.
+            let goes_on = |it: &Status| it.confirmed && it.view.has_been_through(status.view.epoch);
+            is_safe =
+                (self.any_status()).is_ok_and(|it| goes_on(&it) && !it.witnesses.lack_an_order);
+        }
+        Ok(())
+    }
+
     /// The newest, or some that end with number `last`.
     pub fn actions(&self, last: Option<u64>) -> Result<Vec<ActionRecord>> {
         match self.call(None, last.map_or(Call::Actions, Call::ActionsThrough))? {

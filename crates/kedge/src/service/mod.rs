@@ -13,6 +13,7 @@ pub mod present;
 mod rollback;
 mod secrets;
 pub mod together;
+pub mod vouch;
 mod web;
 mod write;
 

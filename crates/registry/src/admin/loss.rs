@@ -23,19 +23,20 @@ pub struct Loss {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Missing {
     pub rank: kedge_witness::Rank,
-    /// No acknowledged write has a higher one.
+    /// No acknowledged write has a higher one, unless the witnesses were removed.
     pub version: u64,
+    pub were_removed: bool,
     /// How many entries the admin log had, if the last is lost.
     pub actions: Option<u64>,
 }
 
 impl fmt::Display for Missing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "; by the witnesses, the last write had version {}",
-            self.version
-        )?;
+        let what = match self.were_removed {
+            true => "the witnesses know of no write since their removal, and the last before it",
+            false => "by the witnesses, the last write",
+        };
+        write!(f, "; {what} had version {}", self.version)?;
         self.actions.map_or(Ok(()), |count| {
             write!(f, ", and orders up to number {count} of the admin log are lost too, which may be revocations")
         })

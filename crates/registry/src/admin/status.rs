@@ -87,6 +87,8 @@ pub struct WitnessReport {
     pub are_awaited: bool,
     /// Too few confirm writes.
     pub are_stalled: bool,
+    /// The view shows an order that they have yet to confirm.
+    pub lack_an_order: bool,
     /// What the registry lacks, if it has gone back.
     pub missing: Option<String>,
 }

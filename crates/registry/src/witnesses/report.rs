@@ -16,6 +16,7 @@ impl Registry {
             each: each.collect(),
             are_awaited: state.awaits_witnesses(),
             are_stalled: self.are_witnesses_stalled(),
+            lack_an_order: !self.is_witnessed(state.action_count()),
             missing: self.missing().filter(|_| state.awaits_witnesses()),
         }
     }

@@ -48,12 +48,14 @@ impl Command {
             invalid(format!("{}, line {line}: {why}", file.display()))
         };
         let wanted = PolicyFile::parse(&text).map_err(explain)?;
-        let status = Registry::connect(operator)?.status(operator)?;
+        let registry = Registry::connect(operator)?;
+        let status = registry.status(operator)?;
         let difference = Difference::between(&status.view, &wanted).map_err(explain)?;
         let Self::Apply { yes, .. } = self else {
             return Ok(difference.report());
         };
         if difference.settings.is_empty() {
+            registry.vouch_for(&status)?;
             return Ok(difference.report());
         }
         operator.check_genesis(&status.view)?;

@@ -194,6 +194,9 @@ impl Selection {
                 break;
             }
         }
+        if !self.dry_run {
+            crate::service::vouch::vouch_for_reads(client, &format!("{}-", self.prefix)).await?;
+        }
         Ok(fates)
     }
 

@@ -36,7 +36,7 @@ pub(super) async fn load<'a>(
     let fates = stream::iter(secrets)
         .map(settle)
         .buffer_unordered(SECRETS_AT_ONCE);
-    tally(fates, secrets.len(), policy, patience).await
+    tally(client, fates, secrets.len(), policy, patience).await
 }
 
 impl Copier<'_> {

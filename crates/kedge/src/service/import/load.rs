@@ -16,6 +16,7 @@ use crate::{
     service::{
         patience::{MAX_RACES, Patience},
         present::{Present, present},
+        vouch::vouch_for_reads,
     },
 };
 
@@ -91,11 +92,12 @@ pub(super) async fn load<'a>(
         Ok::<_, Error>((&entry.name[..], loader.settle(entry, stored).await?))
     };
     let fates = compared.map_ok(settle).try_buffer_unordered(WINDOW_KIB);
-    tally(fates, entries.len(), policy, &loader.patience).await
+    tally(client, fates, entries.len(), policy, &loader.patience).await
 }
 
 /// Shows the progress of all the names' fates, and counts them.
 pub(super) async fn tally<'a>(
+    client: &Client,
     fates: impl Stream<Item = Result<(&'a str, Fate), Error>>,
     all: usize,
     policy: Policy,
@@ -117,17 +119,21 @@ pub(super) async fn tally<'a>(
         let done = bar.position();
         format!("stopped after {done} of {all}; the same command goes on from there")
     };
-    let count = |(name, fate): (&str, Fate)| {
+    let mut only_read = None;
+    let count = |(name, fate): (&'a str, Fate)| {
         match fate {
             Fate::Created => report.created += 1,
             Fate::Replaced => report.replaced += 1,
-            Fate::Unchanged => report.unchanged += 1,
+            Fate::Unchanged => (report.unchanged, only_read) = (report.unchanged + 1, Some(name)),
             Fate::Conflict => report.conflicts.push(name.into()),
         }
         bar.inc(1);
     };
     let finished = patience.finish(fates, count).await;
     finished.with_context(stopped)?;
+    if let Some(name) = only_read.filter(|_| !policy.dry_run) {
+        vouch_for_reads(client, name).await?;
+    }
     report.conflicts.sort();
     Ok(report)
 }

@@ -62,6 +62,9 @@ impl Rollback {
         let mut asker = Asker { client, patience };
         let mut plan = asker.plan(&self.prefix, self.to).await?;
         let (shown, writes) = (plan.report(self.to, None), plan.writes().count());
+        if !self.dry_run && writes == 0 {
+            super::vouch::vouch_for_reads(client, &format!("{}-", self.prefix)).await?;
+        }
         if self.dry_run || writes == 0 {
             return shown.print(json);
         }

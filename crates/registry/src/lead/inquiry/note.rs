@@ -70,6 +70,7 @@ impl<'a> Review<'a> {
         self.note().map(|note| Missing {
             rank: note.rank,
             version: note.written.version,
+            were_removed: note.witnesses.members.is_empty(),
             actions: self.risk_of_lost_orders(choice).map(|_| note.actions),
         })
     }

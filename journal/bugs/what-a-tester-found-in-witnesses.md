@@ -1,0 +1,27 @@
+# What a tester found in the witnesses
+
+A model that wrote none of the code ran real processes: 48 rollbacks and 16 power cuts under load, and five power cuts of 60 nodes with 20 or 40 left off, after which writes resumed in 1.3 to 4.3 s with no admin.
+17,257 writes and 36,610 reads gave no wrong answer. It tried no clones, no lying witnesses and no cuts of the network. It found five things beside that.
+
+## A repeat that found nothing to do said "done"
+With two witnesses down, `import`, `rollback` and `policy apply` ended with an unknown outcome. Their repeats compared, found the change in place, and exited with 0. A rollback of every disk then undid it unnoticed.
+
+| Option | Verdict |
+|---|---|
+| A read waits for the witnesses, as it does for [its mark](../reads-wait-for-marks.md) | It would also cover users' own programs. But under load some write is always unwitnessed when two die. Then every page and watch would fail until they return, and every read at a node that restarts. Reads are promised to go on |
+| A node's status says how far they have come | A new field in two protocols, for three commands |
+| **Such a command ends with a write that must fail its condition** | Chosen. A refusal is answered only once its block's version is witnessed. It leaves one refused write in the audit trail, also without witnesses |
+
+For orders, the status says whether the witnesses lack one, and `policy apply` and a repeated `admin set` wait for that.
+
+## A wrong address was taken
+`witness set` tried each witness by its id, and the link at the old address answered. The next restart found none. Now a witness that still answers can't be given another address, and one that is silent is dialled only at the new one.
+Trying both addresses at once would take links that go by address, for a rare step.
+
+## The loss was understated, or overstated
+Disks from before `witness remove` showed the last write that the removed witnesses knew as the last of all. The text now says what that version is.
+
+If the disks are from before a restart, the note's block is on a branch that they don't know, so the loss is shown as everything after version 0. The disks' own version would be right unless they hold an unacknowledged write of another branch, whose version may be the higher. So it stays overstated, as a known issue, until a note carries its branch's ancestry.
+
+## Open: a rollback that loses nothing
+Witnesses hear only of writes and orders, so they admit such disks. But clients and members remember later empty blocks, and object. Telling the witnesses of those would make every such rollback need an admin. The objection would have to say that it has no write, as it [would without witnesses](../../docs/known-issues.md).
