@@ -2,6 +2,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use kedge_core::session::Horizon;
 use serde::{Deserialize, Serialize};
 
 use crate::{BadSnapshot, Stand, StateMachine};
@@ -18,6 +19,8 @@ pub struct Chain {
     /// The length from which slots may go off duty.
     pub raised_at: usize,
     pub is_witnessed: bool,
+    /// The highest number of a routine command so far.
+    highest: u64,
     hash: u64,
 }
 
@@ -41,12 +44,29 @@ impl StateMachine for Chain {
         self.hash = hasher.finish();
         self.length += 1;
         self.gaps += usize::from(number == GAP);
+        if Self::is_routine(command) {
+            self.highest = self.highest.max(number);
+        }
         self.notable += usize::from(!Self::is_routine(command));
         (number, *self)
     }
 
     fn is_routine(command: &[u8]) -> bool {
         !command[0].is_multiple_of(8)
+    }
+
+    fn horizon(&self) -> Option<Horizon> {
+        Some(Horizon {
+            epoch: self.notable as u64,
+            height: self.highest,
+            time_ms: 0,
+        })
+    }
+
+    fn horizon_after(&self, command: &[u8]) -> Option<Horizon> {
+        let height = u64::from_le_bytes(*command.first_chunk()?);
+        let own = self.horizon().filter(|_| Self::is_routine(command))?;
+        Some(Horizon { height, ..own })
     }
 
     fn knows_duty(&self) -> bool {
@@ -106,6 +126,11 @@ impl History {
                 "stale stands: {stands:?}"
             );
         }
+    }
+
+    pub fn bounded(&self, bound: Horizon, floor: usize) {
+        let due = self.0[..floor].last().and_then(Chain::horizon);
+        assert_eq!(bound.widened(due.unwrap_or_default()), bound, "stale stand");
     }
 
     /// `floor` is the history's length when the confirm was asked for.

@@ -40,6 +40,7 @@ pub struct World {
     pub commit_waits: Vec<Duration>,
     pub confirm_waits: Vec<Duration>,
     pub last_confirmed: Chain,
+    pub stands: usize,
     pub abandoned: usize,
     /// Whether followers may apply proposals early.
     pub hurries: bool,
@@ -131,6 +132,7 @@ impl World {
             commit_waits: Vec::new(),
             confirm_waits: Vec::new(),
             last_confirmed: first,
+            stands: 0,
             abandoned: 0,
             hurries: !seed.is_multiple_of(3),
             sent_bytes: 0,
@@ -298,7 +300,10 @@ impl World {
 
     pub fn confirm(&mut self, host: usize) {
         let process = self.hosts[host].process.as_mut().unwrap();
-        let id = process.replica.confirm();
+        let id = match process.replica.machine().knows_duty() {
+            true => process.replica.confirm_or_stand(),
+            false => process.replica.confirm(),
+        };
         process
             .confirms
             .push_back((id, self.history.len(), self.now));
@@ -526,6 +531,11 @@ impl World {
             Event::Gap => {
                 let id = process.replica.bridge_gap(GAP.to_le_bytes().into());
                 process.proposals.insert(id, (GAP, self.now));
+            }
+            Event::Stood(covered, bound) => {
+                let asked = process.confirms.iter().filter(|(id, ..)| *id <= covered);
+                asked.for_each(|(_, floor, _)| self.history.bounded(bound, *floor));
+                self.stands += 1;
             }
             Event::StartedLeading { .. } => assert!(!std::mem::replace(&mut process.leading, true)),
             Event::StoppedLeading => assert!(std::mem::take(&mut process.leading)),

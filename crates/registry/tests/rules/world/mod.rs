@@ -59,6 +59,8 @@ pub struct World {
     pub written: u64,
     /// Those that run. Each stores and answers at once.
     pub witnesses: BTreeMap<IncarnationId, kedge_witness::Witness>,
+    /// The epoch by which each petition was heard.
+    pub hearings: Vec<u64>,
 }
 
 pub struct Replica {
@@ -153,6 +155,7 @@ impl World {
             version: None,
             written: 0,
             witnesses: BTreeMap::new(),
+            hearings: Vec::new(),
             keys,
             rng,
         };
@@ -487,7 +490,7 @@ impl World {
         let me = self.replicas[slot].process.as_ref().unwrap().0;
         let (to, message) = match output {
             Output::ToNode(to, message) => (to, message),
-            Output::Hear(_) => return,
+            Output::Hear(hearing) => return self.hearings.push(hearing.view.epoch),
             Output::ToWitness(to, request) => {
                 if let Some(witness) = self.witnesses.get_mut(&to.id) {
                     witness.receive(request);
