@@ -305,6 +305,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A registry leader whose clock kept leaping stopped all writes](bugs/a-leaders-leaping-clock-stopped-writes.md)
 - [`root retire` could cut off clients that log in](bugs/a-login-profile-moved-clients-unnoted.md)
 - [A login waited half a second for a paused node](bugs/a-login-waited-for-a-paused-node.md)
+- [A fast clock put a founding after later writes](bugs/a-fast-clock-put-a-founding-after-later-writes.md)
 - [An accepted loss covered writes that were made after it](bugs/a-loss-covered-later-writes.md)
 - [An `admin set` that a recovery had lost could not be repeated](bugs/a-lost-admin-set-could-not-be-repeated.md)
 - [A lost renewal was forgotten while its call still waited](bugs/a-lost-renewal-was-forgotten.md)

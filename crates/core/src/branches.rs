@@ -29,7 +29,7 @@ pub struct Mark {
     pub epoch: u64,
     pub term: u64,
     pub head: Head,
-    /// The number of its node's last founding, if the node's view has [said so](crate::view::View::place).
+    /// The number of the last founding before it, if the node's view has [said so](crate::view::View::place).
     /// Release 0.4.0 gives the time at which its branch began, which lies between that number and the next.
     #[serde(alias = "began_ms")]
     pub founding: Option<u64>,
@@ -54,7 +54,7 @@ pub struct Branch {
     pub cause: Cause,
     /// The number of the registry's group.
     pub group: u64,
-    /// By the latest clock, of the replicas' and any admin's who ordered it. Only release 0.4.0 goes by it.
+    /// By the latest clock, of the replicas' and any admin's who ordered it. A founding's is by most replicas' clocks.
     pub began_ms: u64,
     /// The view's, when it began.
     pub key_generation: u32,
@@ -87,7 +87,7 @@ pub struct Weighed {
     pub chain: Vec<TermEnd>,
     /// The nodes that showed a view, if it is a founding.
     pub heard: Vec<NodeId>,
-    /// Its number, if it is a founding. Release 0.4.0 noted the time of every recovery here.
+    /// A founding's number, or the highest that a plain recovery knew of. Release 0.4.0 noted the time of either.
     #[serde(alias = "ordered_ms")]
     pub founding: u64,
     /// The kept blocks above this version may never have been anchored, and so may have rivals.

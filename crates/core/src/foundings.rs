@@ -4,8 +4,10 @@
 //! lists the nodes that it heard and the [branches](crate::branches) that they showed. A node whose state it gave up
 //! unseen is a *stranger*: it keeps its disk, and neither serves nor stops anything. See docs/histories.md.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{
-    branches::{Cause, Mark},
+    branches::{Branch, Cause, Mark},
     ids::{NodeId, PublicKey},
     log::Header,
     policy::Policy,
@@ -29,6 +31,15 @@ pub enum Relation {
     GivenUp,
 }
 
+/// When a node last heard that a majority had stored a block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Service {
+    /// Of the branch that ran then.
+    pub epoch: u64,
+    /// By its replicas' clocks.
+    pub time_ms: u64,
+}
+
 impl View {
     /// Where this view itself stands.
     pub fn mark(&self) -> Mark {
@@ -38,12 +49,23 @@ impl View {
     /// Adds the founding and the branch to a mark of the node whose own view this is.
     pub fn place(&self, seen: Mark) -> Mark {
         // A later era may have begun with a founding that this view does not know.
-        let founding = (seen.era <= self.era).then(|| self.founding());
+        let founding = (seen.era <= self.era)
+            .then(|| (self.founding()).max(self.known_founding(|it| it.era <= seen.era)));
         Mark {
             founding: founding.max(seen.founding),
             branch: seen.branch.or(self.branch_of(seen.epoch)),
             ..seen
         }
+    }
+
+    /// The highest founding, of any history, that is known to have come before the last of these branches.
+    pub fn known_founding(&self, counts: impl Fn(&Branch) -> bool) -> u64 {
+        let recoveries = (self.branches.0.iter()).filter(|it| it.is_recovery() && counts(it));
+        // † A plain recovery comes after each founding that its signers knew of, whatever the clocks say.
+        let last = recoveries.clone().next_back();
+        let foundings = recoveries.filter(|it| it.cause == Cause::Loss);
+        let numbers = foundings.chain(last).map(|it| it.weighed.founding);
+        numbers.max().unwrap_or(0)
     }
 
     /// `seen` is [placed](Self::place) by the node's own view.
@@ -76,23 +98,18 @@ impl View {
         !extends(&self.policy.successions, line) && self.has_left(seen)
     }
 
-    /// † When the branch of `served`, a view that a majority bore out, began: if that was after every founding here, and
-    /// this history lacks it. The admins can't have given up its writes. Only clocks tell, so this only ever adds a refusal.
-    pub fn later_start_of(&self, served: &View) -> Option<u64> {
-        let began_ms = served.branches.last()?.began_ms;
-        (self.later_service(served.epoch, began_ms)).filter(|_| !self.has_been_on(served.epoch))
-    }
-
-    /// The same for any time at which the branch of that epoch had a block anchored.
-    pub fn later_service(&self, epoch: u64, time_ms: u64) -> Option<u64> {
-        let (time_ms, last) = (
-            time_ms.min(MAX_FOUNDING_BY_CLOCK),
-            self.branches.foundings().last()?,
-        );
-        let mut foundings = self.branches.foundings();
-        let is_later = foundings.all(|it| time_ms > it.began_ms.max(it.weighed.founding))
-            && !(epoch >= last.epoch && self.has_been_on(epoch));
-        is_later.then_some(time_ms)
+    /// † A [date](Mark::dated) above every founding here, if a node has served since: the admins can't have given those
+    /// writes up. `saved` is its view that a majority bore out. Only clocks tell, so this only ever adds a refusal.
+    pub fn later_service(&self, saved: Option<&View>, served: Option<Service>) -> Option<u64> {
+        let last = self.branches.foundings().last()?;
+        let start = saved.filter(|it| !self.has_been_on(it.epoch));
+        let began_ms = start.and_then(|it| Some(it.branches.last()?.began_ms));
+        let elsewhere = served.filter(|it| it.epoch < last.epoch || !self.has_been_on(it.epoch));
+        let time_ms = began_ms.max(elsewhere.map(|it| it.time_ms))?;
+        let is_later = self.branches.foundings().all(|it| time_ms > it.began_ms);
+        // † A founding's number is from an admin's clock, which may have been ahead.
+        is_later
+            .then(|| (time_ms.min(MAX_FOUNDING_BY_CLOCK)).max(self.founding().saturating_add(1)))
     }
 
     /// For a node that knew this line of admins at `seen`.

@@ -15,6 +15,7 @@ use crate::{
     clock::Span,
     crypto::SecretKey,
     format::{since_2, since_3, since_4, since_6},
+    foundings::Service,
     handover::Handover,
     ids::{Hash, IncarnationId, NodeId, Nonce},
     keying::Keying,
@@ -87,6 +88,8 @@ pub enum ToRegistry {
     Handover(IncarnationId, Handover),
     /// At format 7, with witnesses. Answered by [`ToNode::Witnessed`], once that has a higher version than this.
     AwaitWitnesses(u64),
+    /// At format 7, beside each [`Self::Object`] of a node that is offered no view, and so can't date its memory itself.
+    ObjectSince(Mark, Service),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -188,6 +191,8 @@ pub struct Fenced {
     /// If its store fails to open, and its log can be read.
     #[serde(with = "crate::format::since_7")]
     pub highest_stored: Option<crate::log::Highest>,
+    #[serde(with = "crate::format::since_7")]
+    pub served: Option<Service>,
 }
 
 impl Fenced {
@@ -202,6 +207,7 @@ impl Fenced {
             unproven: None,
             keying: None,
             highest_stored: None,
+            served: None,
             was_paused: false,
         }
     }

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use kedge_core::{
     branches::{Branch, Mark, are_near},
     crypto::SecretKey,
-    foundings::MAX_FOUNDING_BY_CLOCK,
+    foundings::{MAX_FOUNDING_BY_CLOCK, Service},
     genesis::Genesis,
     ids::{Hash, NodeId, PublicKey},
     keying::Keying,
@@ -53,8 +53,7 @@ pub(crate) struct Knowledge {
     noted: Option<KeptFile<Noted>>,
     /// Whether it has, and that note tells of all that the log does.
     pub is_last_mark_confirmed: bool,
-    /// The registry's epoch and time when it last told this process that a majority had stored more.
-    served: Option<(u64, u64)>,
+    served: Option<Service>,
     /// When the whole view may next be written, and shown.
     keep_at: Duration,
     /// Of the last view that is known to be on the disk.
@@ -179,9 +178,11 @@ impl Knowledge {
         self.noted.as_ref()?.get()
     }
 
-    /// An epoch of the branch on which it last served, and when.
-    fn last_service(&self) -> Option<(u64, u64)> {
-        let noted = |it: &Noted| Some((it.header.floor, it.origin?.time_ms));
+    pub fn last_service(&self) -> Option<Service> {
+        let noted = |it: &Noted| {
+            let (epoch, time_ms) = (it.header.floor, it.origin?.time_ms);
+            Some(Service { epoch, time_ms })
+        };
         self.served.or_else(|| noted(self.note()?))
     }
 
@@ -280,7 +281,7 @@ impl Knowledge {
     pub fn marks_to_tell(&self, known: &Known, stays_out: bool) -> Vec<Mark> {
         // † One that is turned away will see no view, so the registry must compare that time with its foundings.
         let served = (self.last_service()).filter(|_| stays_out);
-        let served_ms = served.map(|(_, time_ms)| time_ms.min(MAX_FOUNDING_BY_CLOCK));
+        let served_ms = served.map(|it| it.time_ms.min(MAX_FOUNDING_BY_CLOCK));
         let marks = self.marks(known).filter(|it| it.epoch > 0);
         marks
             .map(|it| it.dated(self.served_since_ms.max(served_ms)))
@@ -289,12 +290,10 @@ impl Knowledge {
 
     pub fn on_offered(&mut self, update: Option<&ViewUpdate>) {
         if let Some(ViewUpdate::Whole(signed)) = update {
-            let began_ms = (self.file.get()).and_then(|it| signed.view.later_start_of(&it.view));
+            let saved = self.file.get().map(|it| &*it.view);
             // † Its branch may be older than the founding, and its view may be lost.
             let served = self.last_service();
-            let served_ms =
-                served.and_then(|(epoch, time_ms)| signed.view.later_service(epoch, time_ms));
-            self.served_since_ms = began_ms.max(served_ms);
+            self.served_since_ms = signed.view.later_service(saved, served);
         }
     }
 
@@ -530,7 +529,8 @@ impl Knowledge {
         self.stamp.time_ms = self.stamp.time_ms.max(news.time_ms);
         (self.stamp.epoch, self.stamp.leader) = (self.stamp.epoch.max(news.epoch), news.leader);
         if news.stored > self.stamp.stored {
-            (self.stamp.stored, self.served) = (news.stored, Some((news.epoch, news.time_ms)));
+            let (epoch, time_ms) = (news.epoch, news.time_ms);
+            (self.stamp.stored, self.served) = (news.stored, Some(Service { epoch, time_ms }));
         }
         self.on_anchored(news.term, news.head);
         self.on_stored(news.term, news.stored);

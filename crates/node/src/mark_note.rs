@@ -60,13 +60,14 @@ pub(crate) struct Origin {
 impl Origin {
     /// `time_ms` is the last that the registry has told, in this view.
     fn of(block: &Header, view: &View, time_ms: u64) -> Option<Self> {
-        let is_before = |it: &&kedge_core::branches::Branch| it.epoch <= block.floor;
-        let foundings = view.branches.foundings().filter(is_before);
+        let is_before = |it: &kedge_core::branches::Branch| it.epoch <= block.floor;
         view.has_been_through(block.floor).then(|| Self {
-            founding: foundings.map(|it| it.weighed.founding).max().unwrap_or(0),
+            founding: view.known_founding(is_before),
             time_ms: match block.floor >= view.branches.since_epoch() {
                 true => time_ms,
-                false => (view.branches.0.iter().rfind(is_before)).map_or(0, |it| it.began_ms),
+                false => {
+                    (view.branches.0.iter().rfind(|it| is_before(it))).map_or(0, |it| it.began_ms)
+                }
             },
         })
     }

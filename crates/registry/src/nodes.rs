@@ -147,6 +147,11 @@ impl Registry {
             ToRegistry::Register(registration) => self.register(from, is_seated, registration),
             ToRegistry::Fenced(fenced) => self.fenced(from, is_seated, fenced),
             ToRegistry::Object(seen) => self.hear_objection(&from, is_seated, seen),
+            ToRegistry::ObjectSince(seen, served) => {
+                if let date @ Some(_) = self.view().later_service(None, Some(served)) {
+                    self.hear_objection(&from, is_seated, seen.dated(date));
+                }
+            }
             ToRegistry::Prove(proof) => self.hear_proof(&from, &proof),
             _ if !is_seated => self.ask(from, false, Ask::Standing),
             ToRegistry::Petition(id, petition) => self.petition(from, id, petition),

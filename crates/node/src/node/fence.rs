@@ -59,7 +59,7 @@ impl Node {
     }
 
     pub(super) fn answer_fence(&mut self) {
-        let has_unused_keys = self.has_unused_keys();
+        let (has_unused_keys, served) = (self.has_unused_keys(), self.service_to_tell());
         let Role::Fenced(fence) = &mut self.role else {
             return;
         };
@@ -131,6 +131,7 @@ impl Node {
             keying,
             stamp,
             disk,
+            served,
             was_paused: self.cx.was_paused(),
             highest_stored: (self.disk.opening().and_then(Opening::highest_stored))
                 .filter(|_| fence.keeps_all && fence.has_keys),

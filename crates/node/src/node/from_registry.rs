@@ -9,6 +9,7 @@ use kedge_core::{
     branches::are_near,
     carry::CarriedBlock,
     format::Format,
+    foundings::Service,
     log::Header,
     session::{Confirmed, Fenced, Stamp, ToNode, ToRegistry},
     status::Refusal,
@@ -164,10 +165,22 @@ impl Node {
                 self.cx.tell_registry(slot, ToRegistry::Prove(proof));
             }
             let stays_out = matches!(refusal, Refusal::Rejected(_)) || self.enrolment.has_left();
-            for seen in self.knowledge.marks_to_tell(&self.known(), stays_out) {
-                self.cx.tell_registry(slot, ToRegistry::Object(seen));
+            let marks = self.knowledge.marks_to_tell(&self.known(), stays_out);
+            for seen in &marks {
+                self.cx.tell_registry(slot, ToRegistry::Object(*seen));
+            }
+            // † Those dates are compared with a founding's number, which an admin's fast clock can put above them.
+            if let Some(served) = self.service_to_tell().filter(|_| stays_out) {
+                for seen in marks {
+                    (self.cx).tell_registry(slot, ToRegistry::ObjectSince(seen, served));
+                }
             }
         }
+    }
+
+    /// Only a history that has had format 7 gives a proof.
+    pub(super) fn service_to_tell(&self) -> Option<Service> {
+        (self.knowledge.last_service()).filter(|_| self.cx.proofs.kept().is_some())
     }
 
     fn on_confirmed(

@@ -187,7 +187,7 @@ fn recover(script: &mut Script, cause: Cause) {
     (script.view.era, script.stamp.era) = (90, 90);
     let branch = script.view.branches.0.last_mut().unwrap();
     (branch.cause, branch.era) = (cause, 90);
-    branch.weighed.founding = 2000;
+    (branch.weighed.founding, branch.began_ms) = (2000, 2000);
     branch.weighed.heard = vec![script.view.slots[&ME].node];
 }
 

@@ -1,6 +1,6 @@
 //! What each of the leader's duties is given.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kedge_consensus::{ProposalId, Replica};
 use kedge_core::{genesis::Genesis as Known, trust::TrustRoot, wire};
@@ -44,6 +44,23 @@ impl Context<'_> {
         let heard = self.fellows.iter().filter_map(|(_, it)| it.wall);
         let heard = heard.map(|(ms, at)| ms.saturating_add(self.since(at).as_millis() as u64));
         heard.chain([self.wall_ms])
+    }
+
+    /// The latest of the earliest majority, so that a minority moves it neither way.
+    pub fn clock_of_most(&self) -> Option<u64> {
+        let mut by_slot = BTreeMap::from([(self.me.slot, self.wall_ms)]);
+        // A slot's dead process may still be linked, so its last word counts.
+        let heard = (self.fellows.iter()).filter_map(|(_, it)| Some((it.slot, it.wall?)));
+        let mut heard = Vec::from_iter(heard);
+        heard.sort_by_key(|&(_, (_, at))| self.since(at));
+        for (slot, (wall_ms, at)) in heard {
+            let age_ms = self.since(at).as_millis() as u64;
+            (by_slot.entry(slot)).or_insert(wall_ms.saturating_add(age_ms));
+        }
+        let mut walls = Vec::from_iter(by_slot.into_values());
+        walls.sort_unstable();
+        let replicas = self.state().view.policy.replicas.len();
+        walls.get(replicas / 2).copied()
     }
 
     pub fn needs_branch(&self) -> bool {

@@ -132,7 +132,7 @@ impl Inquiry {
             self.witnesses.appellants.insert(node, seen);
         } else {
             let known = self.witnesses.leavers.entry(node).or_insert(seen);
-            *known = std::cmp::max_by_key(seen, *known, |it| (it.era, it.head.height));
+            *known = std::cmp::max_by_key(seen, *known, |it| (it.era, it.head.height, it.founding));
         }
     }
 

@@ -5,6 +5,7 @@ mod copies;
 mod foundings;
 mod given_up;
 mod hearing;
+mod later_writes;
 mod losses;
 mod rivals;
 mod unreadable;

@@ -1,7 +1,5 @@
 //! The last step of a recovery: the block to go on from, what that loses, and the new era's numbers.
 
-use std::collections::BTreeMap;
-
 use kedge_core::{
     branches::{Cause, Extent, Kept, Mark, TermEnd, Version, Weighed, are_near},
     format::Format,
@@ -297,16 +295,20 @@ impl Review<'_> {
     }
 
     /// † Above every founding that the signers or the servers know of. The clock covers those that nobody does.
+    /// A plain recovery only notes the highest.
     fn founding(&self) -> u64 {
-        let Some(terms) = self.terms().filter(|_| self.inquiry.may_lose) else {
+        let Some(terms) = self.terms() else {
             return 0;
         };
         let objections = self.cx.state().descent.objections.values();
         let marks = objections.chain(self.panel.keyings().map(|it| &it.given_at));
-        let known =
-            (self.all_views().map(View::founding)).chain(marks.filter_map(|it| it.founding));
-        let ordered = terms.clock_ms.max(terms.known.founding.saturating_add(1));
-        (known.map(|it| it.saturating_add(1))).fold(ordered.min(MAX_FOUNDING_BY_CLOCK), u64::max)
+        let marks = marks.copied().chain(self.all_views().map(View::mark));
+        let signers = terms.known.founding.min(MAX_FOUNDING_BY_CLOCK - 1);
+        let known = marks.filter_map(|it| it.founding).fold(signers, u64::max);
+        match self.inquiry.may_lose {
+            true => (known.saturating_add(1)).max(terms.clock_ms.min(MAX_FOUNDING_BY_CLOCK)),
+            false => known,
+        }
     }
 
     /// † Admins' orders can't be merged, so a history that key nodes have served is not dropped unasked.
@@ -727,11 +729,7 @@ impl Review<'_> {
             member: None,
             claim: None,
             branch: group.map(|it| NewBranch {
-                leap: Leap::new(
-                    it,
-                    self.cx.wall_clocks().fold(self.clock_ms(), u64::max),
-                    &mut self.chance("leap"),
-                ),
+                leap: Leap::new(it, self.began_ms(), &mut self.chance("leap")),
                 cause: match self.inquiry.may_lose {
                     true => Cause::Loss,
                     false => Cause::Recovery,
@@ -745,23 +743,16 @@ impl Review<'_> {
         }
     }
 
+    fn began_ms(&self) -> u64 {
+        // † A founding gives up what its silent nodes wrote before this time, so no one clock may put it later.
+        let of_a_founding = self.cx.clock_of_most().filter(|_| self.inquiry.may_lose);
+        of_a_founding.unwrap_or_else(|| self.cx.wall_clocks().fold(self.clock_ms(), u64::max))
+    }
+
     /// A registry that went back may have lost the `time set` that mended it.
     fn corrected_time(&self) -> Option<u64> {
         let state = self.cx.state();
-        // The latest of the earliest majority, so that a minority moves it neither way.
-        let mut by_slot = BTreeMap::from([(self.cx.me.slot, self.cx.wall_ms)]);
-        // A slot's dead process may still be linked, so its last word counts.
-        let heard = (self.cx.fellows.iter()).filter_map(|(_, it)| Some((it.slot, it.wall?)));
-        let mut heard = Vec::from_iter(heard);
-        heard.sort_by_key(|&(_, (_, at))| self.cx.since(at));
-        for (slot, (wall_ms, at)) in heard {
-            let age_ms = self.cx.since(at).as_millis() as u64;
-            (by_slot.entry(slot)).or_insert(wall_ms.saturating_add(age_ms));
-        }
-        let mut walls = Vec::from_iter(by_slot.into_values());
-        walls.sort_unstable();
-        let wall_ms = *walls.get(state.view.policy.replicas.len() / 2)?;
-        let clock_ms = self.terms()?.clock_ms.max(wall_ms);
+        let clock_ms = self.terms()?.clock_ms.max(self.cx.clock_of_most()?);
         let is_far_ahead = state.time_ms > clock_ms.saturating_add(FAR_AHEAD_MS);
         is_far_ahead.then_some(clock_ms)
     }

@@ -8,7 +8,7 @@ use std::{
 
 use kedge_core::{
     branches::Mark,
-    foundings::sets,
+    foundings::{Service, sets},
     ids::{Hash, IncarnationId, NodeId},
     keying::Keying,
     log::{Header, Highest},
@@ -53,6 +53,7 @@ pub(super) struct Witness {
     pub keying: Option<Keying>,
     pub was_paused: bool,
     pub highest_stored: Option<Highest>,
+    served: Option<Service>,
 }
 
 /// A view that the registry signed.
@@ -121,6 +122,7 @@ impl Witnesses {
             keying: fenced.keying,
             was_paused: fenced.was_paused,
             highest_stored: fenced.highest_stored,
+            served: fenced.served,
         };
         let known = self.all.get(&node);
         self.keyings +=
@@ -284,8 +286,9 @@ impl Witness {
         let by_note = |seen| self.keying.as_ref().map_or(seen, |it| it.place(seen));
         let applied = applied.map(|seen| (by_note(seen), &[][..]));
         let mut marks = [saved, noted, applied].into_iter().flatten();
-        let began_ms = own.and_then(|it| judge.later_start_of(it));
-        marks.any(|(seen, line)| judge.is_stranger(&self.node, &seen.dated(began_ms), line))
+        // † A node that has lost its view may have served since, too.
+        let date = judge.later_service(own, self.served);
+        marks.any(|(seen, line)| judge.is_stranger(&self.node, &seen.dated(date), line))
     }
 
     pub fn applied(&self) -> Option<&Header> {

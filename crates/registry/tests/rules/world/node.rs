@@ -404,6 +404,7 @@ impl Node {
             stamp: self.boot.stamp,
             disk: (!self.boot.keys.is_empty() && self.script.opens).then_some(disk),
             highest_stored: None,
+            served: None,
             was_paused: false,
         }))
     }

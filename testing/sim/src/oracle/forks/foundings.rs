@@ -119,12 +119,13 @@ impl Forks {
             .iter()
             .map(|it| it.founding())
             .max();
-        // In these runs the replicas' clocks are right.
         let branches = self.nodes[&machine]
             .newest
             .iter()
             .filter_map(|it| it.branches.last());
-        let began_ms = branches.map(|it| it.began_ms).max();
+        // A clock that is ahead may put a branch after the founding, too.
+        let began_ms = branches.clone().map(|it| it.began_ms).max();
+        let seen_at = (branches.filter_map(|it| self.branches_seen.get(&it.epoch))).max();
         let later = view
             .branches
             .foundings()
@@ -132,7 +133,8 @@ impl Forks {
         let later = later
             .map(|it| it.weighed.founding)
             .filter(|it| own < Some(*it));
-        (later.filter_map(|it| self.foundings.get(&it))).any(|it| it.absent.contains(&machine))
+        (later.filter_map(|it| self.foundings.get(&it)))
+            .any(|it| it.absent.contains(&machine) && seen_at <= Some(&it.ended_at))
     }
 
     /// One leader has had both views, and no recovery lies between them.

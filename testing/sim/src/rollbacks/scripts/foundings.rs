@@ -5,7 +5,7 @@ use kedge_registry::admin::{Action, Recover};
 use kedge_server::overview::Overview;
 use kedge_store::{Disk, is_store_file};
 
-use super::{ANY, PLAIN, SHOWN, cluster, ends_in, ends_on, excused, founded};
+use super::{ANY, PLAIN, cluster, ends_in, ends_on, excused, founded};
 use crate::{
     clients::PROBE_CLIENT,
     progress::PATIENCE,
@@ -173,53 +173,6 @@ fn nothing_is_served_or_recovered_while_the_only_node_that_remembers_is_off() ->
     stage.demand_recovery()?;
     assert_eq!(stage.count(ANY), stage.count(PLAIN));
     stage.reads_back(write)
-}
-
-/// Two nodes that a founding gave up take a write, under replicas on old disks whose clocks are so far off. Then the true disks return.
-fn write_after_being_given_up(stage: &mut Stage, skew_ms: i64) -> Checked<usize> {
-    stage.found_as(0, "eee roo")?;
-    let founded = stage.mark();
-    let move_clocks = |stage: &mut Stage, by_ms: i64| {
-        (stage.world.machines.iter_mut()).for_each(|it| it.clock.skew_ms += by_ms)
-    };
-    move_clocks(stage, skew_ms);
-    stage.strike_as(0, "bbb obb");
-    stage.goes_on()?;
-    let write = stage.write()?;
-    stage.pass(SECOND)?;
-    move_clocks(stage, -skew_ms);
-    stage.strike_as(founded, "bbb b..");
-    stage.pass(5 * SECOND)?;
-    Ok(write)
-}
-
-#[test]
-fn a_loss_does_not_cover_what_its_silent_nodes_write_later_elsewhere() -> Checked {
-    ends_on(excused, "histories named", 1, 3, |stage| {
-        write_after_being_given_up(stage, 0)?;
-        assert!(!stage.status(0)?.unwrap().objectors.is_empty());
-        let shown = stage.count(SHOWN);
-        stage.demand_recovery()?;
-        assert_eq!(stage.count(SHOWN), shown + 1, "no loss is shown");
-        Ok(())
-    })
-}
-
-/// By those clocks, what the two bring back looks as if they had written it before the founding.
-#[test]
-#[should_panic(expected = "runs, and remembers it")]
-fn known_issue_what_strangers_write_later_under_slow_clocks_is_not_served() {
-    let play = || {
-        let mut stage = excused(3, 0)?;
-        let write = write_after_being_given_up(&mut stage, -3_600_000)?;
-        assert_eq!(stage.status(0)?.unwrap().objectors, []);
-        assert_eq!(stage.refusal_of(1), Some(Refusal::Stranger));
-        stage.strike_as(0, "... .oo");
-        let mut nodes = stage.world.nodes();
-        assert!(nodes.any(|it| stage.world.forks().has_applied(it, write)));
-        stage.reads_back(write)
-    };
-    play().unwrap();
 }
 
 /// Every node runs an allowed release by the time that the admins name the stranger.
