@@ -18,7 +18,6 @@ These commits are merged without their changes. `git cherry-pick` brings one bac
 | 9cbfb677 | Clients that send less in a queue. A killed region has 17 to 39 late requests, from 31,387. One fault test fails | [A region goes](a-region-goes.md) |
 | 86911531, eba512c3, ebdb687b | Sessions that open in datagrams: the carrier, the node's side and a benchmark | [The opening](opening-in-datagrams.md) |
 | cc0f9ac8 | A service that needs no admin. Its tests have never run | [What a platform lacks](what-a-platform-still-lacks.md) |
-| e4283659 | A forgotten failover that passes for a fork. No disaster has run on it | [The bug](bugs/a-failover-passed-for-a-fork.md) |
 | a29d4c7d | Derives at a node without a quorum | [Three seconds](three-seconds.md) |
 
 ## Testers

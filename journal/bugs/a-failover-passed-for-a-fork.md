@@ -16,8 +16,10 @@ My first fix paired the recovery's view with the registry's present term, and ch
 so the registry vouched for a term of the other, and a plain recovery could drop its last write. Leaping only the term there would have broken the tests for nearness to term 0.
 From format 5 that cold start begins a branch like any other, which also replaces the special case that drew its numbers. The first terms of a cluster that was made at an earlier format are doubted as before.
 
-**Open: the doubt of forgotten terms is needless too.** A model, as a tester, met it on real processes, also on 0.6.0. A sequencer hangs under writes, and the replicas and one node go back to before its successor. With every member answering, `recover` asks for `--accept-loss`, which loses nothing.
-A registry that goes back leaps, so a term near a branch's first is that branch's, whether or not anybody remembers granting it. Commit e4283659 goes by that alone, and its new rule test catches its mutation.
-It is not merged: no disaster has run on it. And the rule tests script a false term five above the true one, which no registry gives. That commit makes it leap, and the tests were not run after that edit.
+**The doubt of forgotten terms was needless too.** A model, as a tester, met it on real processes, also on 0.6.0. A sequencer hangs under writes, and the replicas and one node go back to before its successor. With every member answering, `recover` asked for `--accept-loss`, which lost nothing.
+A registry that goes back leaps, so two close terms are of one branch whether or not anybody remembers granting them.
 
-**Test.** `a_minoritys_term_is_no_fork_if_one_branch_granted_it_and_the_term_before`.
+The first version, e4283659, took any two terms near a branch's first for that branch's. But two branches from the same disks land that near once in 4,096 times, and nothing else guards a write that members have only stored. So the two terms must be under 1,024 apart, which leaves one chance in two million.
+The rule tests had scripted a false term five above the true one, which no registry gives. It is now 2^18 above, as when two branches land near each other, and their assertions are the same.
+
+**Tests.** `a_minoritys_term_is_no_fork_if_one_branch_granted_it_and_the_term_before`, and the one after it.

@@ -3,14 +3,14 @@
 //! The highest term does not always win. A registry that was rolled back may have granted it from an
 //! old head, and then the term before has acknowledged writes that the new one lacks.
 
-use std::ops::RangeInclusive;
-
 use kedge_core::{
-    branches::{Branches, Cause, are_near},
+    branches::{Branches, are_near},
     format::Format,
     log::{ERA_SHIFT, Header},
     session::DiskReport,
 };
+
+const MOST_TERMS_OF_A_FAILOVER: u64 = 1 << 10;
 
 /// What a fenced node with a verified state has shown.
 #[derive(Clone, Copy)]
@@ -57,8 +57,8 @@ pub(super) struct Chains<'a> {
     /// The joiners' too.
     pub shown: Vec<Chain<'a>>,
     pub members: Vec<Member<'a>>,
-    /// From [`granted_terms`].
-    pub granted: Vec<RangeInclusive<u64>>,
+    /// From [`first_terms`].
+    pub first_terms: Vec<u64>,
     /// The registry saw all earlier terms end.
     pub open_term: u64,
 }
@@ -128,9 +128,9 @@ impl<'a> Chains<'a> {
         applied: u64,
     ) -> (&'a Header, Option<String>) {
         // Only a cold start can roll the registry back. Without one, a later term has all that an earlier one anchored.
-        let has_both =
-            |it: &RangeInclusive<u64>| it.contains(&stored.term) && it.contains(&latest.term);
-        if self.granted.iter().any(has_both) {
+        let has_leapt = (self.first_terms.iter()).any(|&first| are_near(first, stored.term));
+        // † Two branches from the same disks can land near each other, but hardly this near.
+        if has_leapt && latest.term.abs_diff(stored.term) < MOST_TERMS_OF_A_FAILOVER {
             return (latest, None);
         }
         match self.longest_memory(latest).end_of(stored.term) {
@@ -169,21 +169,11 @@ impl<'a> Chains<'a> {
     }
 }
 
-/// The terms that each branch is known to have granted. `term` is the last branch's newest.
-pub(super) fn granted_terms(
-    branches: &Branches,
-    term: u64,
-    born: Format,
-) -> Vec<RangeInclusive<u64>> {
-    let starts = [0].into_iter().chain(branches.0.iter().map(|it| it.term));
-    // Before format 4, a cold start began no branch.
-    let ends = (branches.0.iter()).map(|it| (it.cause != Cause::Raise).then_some(it.after.term));
-    let spans = starts.zip(ends.chain([Some(term)]));
-    // Before format 5, neither did one while the secret was only claimed.
-    spans
-        .skip(usize::from(born < Format::V5))
-        .filter_map(|(start, end)| Some(start..=end.filter(|it| are_near(start, *it))?))
-        .collect()
+/// Of the branches that only a leap can end. The terms near one are its own, whether or not the registry remembers them.
+pub(super) fn first_terms(branches: &Branches, born: Format) -> Vec<u64> {
+    // Before format 5, a cold start of the first branch need not leap.
+    let first = (born >= Format::V5).then_some(0);
+    Vec::from_iter(first.into_iter().chain(branches.0.iter().map(|it| it.term)))
 }
 
 pub(super) fn era_of(block: &Header) -> u32 {

@@ -1,6 +1,6 @@
 use kedge_core::{
-    genesis::Genesis, log::Header, session::TermEnd, status::Refusal, trust::Endorsed,
-    view::SecretState,
+    branches::LEAPS, genesis::Genesis, log::Header, session::TermEnd, status::Refusal,
+    trust::Endorsed, view::SecretState,
 };
 use kedge_registry::admin::*;
 
@@ -319,10 +319,10 @@ pub fn at_rest() -> (World, Header) {
     (world, head)
 }
 
-/// As after a rollback to `base`: the node has stored the first block of a later term.
+/// As after a rollback to `base`: the node has stored the first block of another branch, which has landed near by.
 fn follow_false_term(world: &mut World, node: usize, base: &Header) -> Header {
     let (term, height) = (base.term, base.height);
-    let tip = block(term + 5, height + 1);
+    let tip = block(term + LEAPS.start / 4, height + 1);
     world.nodes[node].tip = Some(tip.clone());
     world.nodes[node].term_ends = vec![TermEnd { term, height }];
     tip
@@ -364,9 +364,30 @@ fn a_minoritys_term_is_taken_unasked_only_if_it_skips_no_possible_write() {
 
 #[test]
 fn a_minoritys_term_is_no_fork_if_one_branch_granted_it_and_the_term_before() {
-    let (mut world, base) = at_rest();
+    is_no_fork(|_, _| {});
+}
+
+#[test]
+fn nor_if_the_registry_has_gone_back_to_before_that_term() {
+    is_no_fork(|world, old| {
+        world.stop_nodes(0..5);
+        restart_from(world, old);
+    });
+}
+
+/// `then` gets the replicas' disks from before the failover.
+fn is_no_fork(then: fn(&mut World, Vec<Vec<u8>>)) {
+    let mut world = World::serving(5);
+    let old = disks(&world);
+    world.script(0..5, |it| it.anchors = false);
+    world.run(1000);
+    let base = highest_tip(&world);
+    for node in &mut world.nodes {
+        (node.tip, node.applied) = (Some(base.clone()), Some(base.head()));
+    }
     let (term, height) = (base.term, base.height);
     world.until(10_000, |it| it.stamp().term > term);
+    then(&mut world, old);
     let tip = block(term + 1, height + 1);
     let first = &mut world.nodes[0];
     (first.tip, first.applied) = (Some(tip.clone()), Some(tip.head()));
@@ -375,6 +396,12 @@ fn a_minoritys_term_is_no_fork_if_one_branch_granted_it_and_the_term_before() {
         node.tip = Some(block(term, height + 1));
     }
     let order = world.recovery(|_| {});
+    world.submit(&order, 2);
+    for node in 0..5 {
+        if !world.nodes[node].is_up {
+            world.reboot(node);
+        }
+    }
     await_done(&mut world, &order);
     assert_eq!(world.stamp().head, tip.head());
 }

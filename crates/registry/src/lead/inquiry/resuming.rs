@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     admin::{Loss, Missing},
-    lead::chains::{Chain, Chains, Member, era_of, granted_terms},
+    lead::chains::{Chain, Chains, Member, era_of, first_terms},
     state::{Leap, NewBranch, NewMember, Onset, Resumption, served_before_a_founding},
 };
 
@@ -451,11 +451,7 @@ impl Review<'_> {
             shown,
             members: members.map(|slot| member(&slot.node)).collect(),
             open_term: self.recovery.own_stamp.term,
-            granted: granted_terms(
-                &self.recovery.own_view.branches,
-                self.recovery.own_stamp.term,
-                self.cx.trust.charter.format,
-            ),
+            first_terms: first_terms(&choice.view.branches, self.cx.trust.charter.format),
         }
     }
 
