@@ -440,6 +440,48 @@ fn without_an_issuer(nodes: usize) -> Checked<World> {
     Ok(world)
 }
 
+/// The third goes on alone, takes a write and dies. Without the admins' leave it could not have, so no count shows that.
+fn give_up_two_of_three(fates: &[Fate]) -> Checked<(World, Vec<MachineId>)> {
+    let mut world = without_an_issuer(3)?;
+    let mut survivor = Vec::from_iter(world.nodes());
+    let victims = survivor.split_off(1);
+    fates.iter().for_each(|it| world.befall(*it, &victims));
+    world.run_for(SECOND)?;
+    let old = copy_disks(&world, world.replicas());
+    let nodes = victims.iter().map(|it| world.machines[*it].node);
+    world.order(Action::RemoveWithLoss(nodes.collect()));
+    world.await_a_write(&survivor)?;
+    world.befall(Fate::Killed, &survivor);
+    (old.iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
+    world.run_for(2 * SECOND)?;
+    Ok((world, victims))
+}
+
+#[test]
+fn two_of_three_that_were_paused_and_given_up_wait_for_the_third() -> Checked {
+    let (mut world, victims) = give_up_two_of_three(&[Fate::CutOff, Fate::Paused])?;
+    world.revive(&victims);
+    world.set_load(Some(Load::Mixed(STEP)));
+    world.run_for(10 * SECOND)?;
+    assert_eq!(world.ready_leader().unwrap().status().awaited().len(), 1);
+    Ok(())
+}
+
+#[test]
+fn an_emptied_registry_does_not_recover_from_two_of_three_that_have_run_on() -> Checked {
+    let (mut world, victims) = give_up_two_of_three(&[Fate::CutOff])?;
+    unaware(&mut world);
+    (world.replicas()).for_each(|it| restart_from(&mut world, it, &MemDisk::default()));
+    order_recovery(&mut world, true);
+    world.run_for(5 * SECOND)?;
+    world.revive(&victims);
+    world.run_for(30 * SECOND)?;
+    let advice = world.ready_leader().expect("it leads").status().recovery;
+    let advice = advice.expect("the recovery has ended");
+    assert!(advice.contains("has lost some of its state"), "{advice}");
+    Ok(())
+}
+
 /// With default settings. One admin's revocations oust members as well as the threshold's removal does.
 #[test]
 fn members_that_admins_ousted_during_a_cut_serve_nothing_under_old_replicas() -> Checked {

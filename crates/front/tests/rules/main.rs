@@ -1,5 +1,6 @@
 //! The client port's safety rules, in front of a scripted node that confirms only when told to.
 
+mod batches;
 mod branches;
 mod denials;
 mod held;
@@ -625,6 +626,13 @@ impl Port {
 
 /// The id of the next reply that is no hint, and its error if it is one.
 fn next_answer(stream: &mut impl Read) -> (u64, Option<kedge_core::error::Error>) {
+    take_answer(stream, |frame| match frame.reply {
+        frames::Reply::Error(error) => (frame.id, Some(error)),
+        _ => (frame.id, None),
+    })
+}
+
+fn take_answer<T>(stream: &mut impl Read, take: impl FnOnce(frames::ReplyFrame) -> T) -> T {
     loop {
         let mut length = [0; 4];
         stream.read_exact(&mut length).unwrap();
@@ -633,10 +641,8 @@ fn next_answer(stream: &mut impl Read) -> (u64, Option<kedge_core::error::Error>
         let frame = wire::decode::<frames::ReplyFrame>(&body)
             .unwrap()
             .normalized();
-        match frame.reply {
-            _ if frame.id == 0 => {}
-            frames::Reply::Error(error) => return (frame.id, Some(error)),
-            _ => return (frame.id, None),
+        if frame.id != 0 {
+            return take(frame);
         }
     }
 }

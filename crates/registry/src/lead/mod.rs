@@ -308,8 +308,8 @@ impl Leader {
         self.decide(cx, Lane::Audit, |it, cx| it.audit_heads(cx));
         self.decide(cx, Lane::Slots, |it, cx| it.slot_changes(cx));
         if cx.state().is_open() {
-            // † A sequencer's first anchor would end the probation.
-            if cx.census.awaited(cx.state()).is_empty() && !cx.state().awaits_witnesses() {
+            // A sequencer's first anchor would end the probation.
+            if !cx.state().awaits_witnesses() {
                 self.decide(cx, Lane::Term, |it, cx| it.terms.review(cx, it.since));
             }
             self.decide(cx, Lane::Term, |it, cx| it.judging.review(cx));

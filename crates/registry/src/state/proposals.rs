@@ -35,7 +35,7 @@ impl State {
         require(!is_withdrawn, WITHDRAWN)
     }
 
-    /// † For the replica that takes the order, at any format.
+    /// † For the replica that takes the order. An empty registry, and one that awaits its migration, can have a format below 6.
     pub fn check_no_copy_withdrawn(&self, order: &Order) -> Result<(), String> {
         require(!self.is_withdrawn(&order.proposal()), WITHDRAWN)
     }

@@ -88,7 +88,6 @@ fn a_clients_revocation_stands_and_outdates_no_plan() {
     assert_eq!(rehearse(&mut world), 0);
 }
 
-/// The leader proposes both at once, so the plan is outdated only when the log applies it.
 #[test]
 fn a_revocation_during_a_rehearsal_stands() {
     let mut world = world();

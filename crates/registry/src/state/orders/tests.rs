@@ -15,7 +15,7 @@ use rand_chacha::ChaCha20Rng;
 
 use super::signed::SignedOrder;
 use crate::{
-    admin::{Action, Order, SetTime, Setting, Settings},
+    admin::{Action, Order, Revocation, SetTime, Setting, Settings},
     state::State,
 };
 
@@ -66,6 +66,29 @@ fn a_withdrawal_that_one_signer_repeats_counts_for_the_signers_before() {
     assert!(state.actions[1].refusal.is_some());
     let have = admins.iter().map(|it| state.has_withdrawn(it, &proposal));
     assert_eq!(Vec::from_iter(have), [true, true, false]);
+}
+
+/// The leader has proposed the two in a row, so only the log sees that the plan is outdated.
+#[test]
+fn the_log_drops_a_plan_from_before_a_revocation() {
+    let mut state = state_at(Format::NEWEST);
+    let signed = |state: &State, action: Action| {
+        let mut signed = by_all(state, action.clone());
+        signed.order.basis = Some(state.preview(action).basis);
+        signed
+    };
+    let create = |name: &str| {
+        let app = Setting::NewApp(name.parse().unwrap(), Quota::default());
+        Action::ApplyPolicy(Settings::new(&[app]))
+    };
+    state.obey(signed(&state, create("pay")));
+    let policy = signed(&state, create("new"));
+    state.expect(&policy, Duration::ZERO).unwrap().run();
+    let revocation = Action::Revoke(Revocation::App("pay".parse().unwrap()));
+    state.obey(signed(&state, revocation));
+    state.obey(policy);
+    let is_revoked = |name| state.view.policy.apps.get(name).map(|it| it.revoked);
+    assert_eq!(["pay", "new"].map(is_revoked), [Some(true), Some(false)]);
 }
 
 /// Replicas of release 0.4.0 refused it, and a replay must too.

@@ -130,7 +130,7 @@ fn nor_over_those_of_a_node_that_has_lost_its_view() -> Checked {
     stage.lose_view(1);
     stage.strike_as(founded, "eee bro");
     stage.office.incident.is_hasty = true;
-    stage.follow_while_it_moves(PATIENCE, |_| true)?;
+    stage.follow_status(2 * PATIENCE)?;
     assert_eq!(stage.count(PLAIN), 0, "it goes on unasked");
     assert_eq!(stage.count(SHOWN), 1, "no loss is shown");
     Ok(())
