@@ -47,5 +47,5 @@ The run of all 907 at 9cbfb677 left these. None was a fault of the product.
 | `roll-paused-process-has-not-run-on`, `roll-forgetful-recovery-needs-all` | Their tests had three others out of nine, and a later rule waits whenever the others are most of the minimum | New tests, in which the admins give up two of three. No count shows that, so only these rules keep the third's write |
 | `recovery-leave-lapses` | It only changed a first value. That lapses after 2 s, and a later rule takes no step without a fresh repeat | It now lets the stored order stand for a repeat, and the old test catches that |
 | `a-rehearsal-is-of-the-present-view` | Its test needed two orders in the log at once. The leader no longer proposes one without a current plan, which probably ended that | A test of the log alone |
-| `withdrawal-ends-every-copy` | It was taken for dead code, since the log has the same rule from format 6. But an empty registry has the format that its cluster was made with, and a migration asks it too | A test with such a registry |
+| `withdrawal-ends-every-copy` | The log has the same rule from format 6, and no order reaches an older one. I guessed that an empty registry has the format that its cluster was made with, but that test let the mutation survive too | The replica's check is deleted. A migration still needs the rule, and its test catches that |
 | `batch-whole-in-the-last-page` | Its test needed a batch to land between two steps of a read | A scripted node, whose history hears of the batch when the read first touches the disk |

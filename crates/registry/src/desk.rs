@@ -586,7 +586,6 @@ impl Registry {
         let checked = (state.check_renewers(&order.signed.order.action, &self.trust))
             .and_then(|()| state.check_certifiable(&order.signed.order.action, &self.trust))
             .and_then(|()| overlap::check_order(&state.view.policy, &order.signed.order.action))
-            .and_then(|()| state.check_no_copy_withdrawn(&order.signed.order))
             .and_then(|()| self.check_spare(&mut order.signed))
             .and_then(|()| self.check_readers(&mut order.signed));
         // The log passes over a copy that was judged among other replicas.

@@ -9,7 +9,7 @@ use kedge_core::{
     view::{Change, View},
 };
 
-use super::{Leap, SignedOrder, State};
+use super::{Leap, SignedOrder, State, orders::require, proposals::WITHDRAWN};
 
 /// The group that a migration names, and that no cold start forms.
 pub(crate) const MIGRATED_GROUP: Option<u64> = Some(0);
@@ -37,7 +37,8 @@ impl State {
         let order = &signed.order;
         // † A migration ends the way back to the earlier release.
         signed.check_signers(&self.view.policy)?;
-        self.check_no_copy_withdrawn(order)?;
+        // † Before format 6 the log ends only the copies that their withdrawer has signed.
+        require(!self.is_withdrawn(&order.proposal()), WITHDRAWN)?;
         // It may have been made from another replica's log, which is ahead of this one.
         let is_ahead = (order.era, order.after) > (self.view.era, self.action_count());
         match is_ahead || self.is_fresh(order.era, order.after) {

@@ -8,7 +8,6 @@ use kedge_core::{
 };
 
 use super::{State, orders::require};
-use crate::admin::Order;
 
 /// For each admin, so that none can push out another's.
 const MAX_WITHDRAWALS: usize = 1024;
@@ -33,11 +32,6 @@ impl State {
             false => signers.iter().any(|it| self.has_withdrawn(it, &hash)),
         };
         require(!is_withdrawn, WITHDRAWN)
-    }
-
-    /// † For the replica that takes the order. An empty registry, and one that awaits its migration, can have a format below 6.
-    pub fn check_no_copy_withdrawn(&self, order: &Order) -> Result<(), String> {
-        require(!self.is_withdrawn(&order.proposal()), WITHDRAWN)
     }
 
     pub(super) fn is_withdrawn(&self, order: &Hash) -> bool {

@@ -101,30 +101,6 @@ fn a_withdrawal_ends_every_copy_of_its_proposal_and_no_other() {
     }
 }
 
-/// Its log has the format that the cluster was made with.
-#[test]
-fn so_it_does_on_an_empty_registry_of_a_cluster_from_before_format_6() {
-    let mut world = World::at_format(3, kedge_core::format::Format::V5);
-    for slot in 0..3 {
-        world.replicas[slot].disk.clear();
-        world.start_replica(slot);
-    }
-    world.run(4000);
-    let recovery = world.recovery(|it| it.accept_empty = true);
-    world.submit(&recovery, 3);
-    let node = Revocation::Node(kedge_core::ids::NodeId([1; 16]));
-    world.must(Action::Revoke(node.clone()));
-    let [order, twin] = [(); 2].map(|()| {
-        let order = world.draft(Action::Restore(node.clone()));
-        world.keys.sign(order, &world.keys.admins[..2])
-    });
-    let withdrawal = world.draft(Action::Withdraw(order.statement.hash()));
-    let withdrawal = world.keys.sign(withdrawal, &world.keys.admins[2..]);
-    assert_eq!(refusal(&mut world, &withdrawal), None);
-    assert!(refusal(&mut world, &order).unwrap().contains("withdrawn"));
-    assert_eq!(refusal(&mut world, &twin), None);
-}
-
 #[test]
 fn revoked_clients_go_only_when_an_admins_clock_agrees() {
     let mut world = with_app();
