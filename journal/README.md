@@ -113,6 +113,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The cost of a plain derive, and the library's transport](the-cost-of-a-plain-derive.md)
 - [Plain derives without hyper's server](plain-derives-without-hyper.md)
 - [The cost of a derive through the agent](the-cost-of-the-agent.md)
+- [Guesses in the agent](guesses-in-the-agent.md)
 - [HTTP/2's late bodies, the agent's wake-ups, and long reads](wake-ups-and-late-bodies.md)
 - [A lease for plain clients](a-lease-for-plain-clients.md)
 - [Checks without the leader](checks-without-the-leader.md)

@@ -1,6 +1,7 @@
 """A caching agent serves nothing older than it has written or returned."""
 
 import subprocess
+import time
 from contextlib import closing
 
 import kedge
@@ -81,3 +82,21 @@ def test_a_cached_key_goes_when_the_policy_changes(cluster, folder, tmp_path):
         client.derive("db")
         admin(f"app role demo r{folder} --derive mail")
         wait_until(is_refused)
+
+
+def test_a_value_is_renewed_beside_a_read_in_the_second_half_of_its_life(
+    cluster, direct, tmp_path, folder
+):
+    lifetime = 12
+    options = ["--socket", tmp_path / "socket", "--cache-secrets", str(lifetime)]
+    with (
+        agent_for(cluster, *options) as url,
+        kedge.Client.agent(url, timeout=PATIENCE) as client,
+    ):
+        direct.put(folder, "old")
+        client.derive("up")
+        began = time.monotonic()
+        client.get(folder)
+        direct.put(folder, "new")
+        wait_until(lambda: client.get(folder).value == b"new")
+        assert lifetime / 2 <= time.monotonic() - began < lifetime

@@ -11,8 +11,8 @@ use std::{
 
 use hyper::http::request::Parts;
 use kedge_client::{
-    Action, Client, Code, Condition, DeriveRequest, Error, Key, KeyChange, Reason, RequestId,
-    Secret, Which, Write, Written,
+    Action, Client, Code, Condition, DeriveRequest, Error, Key, KeyChange, KeyInfo, Reason,
+    RequestId, Secret, Which, Write, Written,
 };
 use kedge_core::{
     ids::Hash,
@@ -20,6 +20,7 @@ use kedge_core::{
     query::{History, Values},
     revise::Revise,
 };
+use kedge_vault::KnownKey;
 use tokio::{
     sync::{Mutex, OwnedMutexGuard, watch},
     time::{Instant, timeout},
@@ -28,6 +29,7 @@ use tokio::{
 use crate::{
     cache::Cache,
     doubts::Doubts,
+    guesses::Guesses,
     repeats::{CallId, Repeats},
     socket::Stream,
     token,
@@ -83,7 +85,8 @@ pub(crate) struct Backend {
     keys: Cached<Hash, Key>,
     secrets: Cached<String, Secret>,
     histories: Cached<String, Option<History>>,
-    aliases: Arc<Cache<String, String>>,
+    aliases: Arc<Cache<String, Option<String>>>,
+    pub guesses: Arc<Guesses>,
     turns: Arc<parking_lot::Mutex<HashMap<String, Weak<Mutex<Outage>>>>>,
     doubts: Arc<Doubts>,
     stopped: watch::Receiver<bool>,
@@ -99,9 +102,14 @@ impl Backend {
         stopped: watch::Receiver<bool>,
     ) -> Self {
         let caches = caching.secrets.map(|lifetime| {
-            let of_history = |it: &Option<History>| it.as_ref().map_or(0, |it| it.version);
-            let secrets =
-                Cache::<String, Secret>::of_versions(lifetime, CACHED_SECRETS, |it| it.version);
+            // Like a plain read, it keeps no absence.
+            let of_history = |it: &Option<History>| {
+                let history = it.as_ref()?;
+                (history.revisions.last()?.value.as_ref()).map(|_| history.version)
+            };
+            let secrets = Cache::<String, Secret>::of_versions(lifetime, CACHED_SECRETS, |it| {
+                Some(it.version)
+            });
             let histories = Cache::<String, _>::of_versions(lifetime, CACHED_SECRETS, of_history);
             (Arc::new(secrets), Arc::new(histories))
         });
@@ -112,6 +120,7 @@ impl Backend {
             });
         }
         let (secrets, histories) = caches.unzip();
+        let of_target = |it: &Option<String>| it.as_ref().map(|_| 0);
         Self {
             client,
             date_ms: None,
@@ -123,7 +132,8 @@ impl Backend {
             secrets,
             histories,
             stopped,
-            aliases: Cache::new(ALIAS_LIFETIME, CACHED_ALIASES).into(),
+            aliases: Cache::of_versions(ALIAS_LIFETIME, CACHED_ALIASES, of_target).into(),
+            guesses: Default::default(),
             turns: Default::default(),
             doubts: Default::default(),
         }
@@ -177,6 +187,36 @@ impl Backend {
             .await
     }
 
+    /// It fetches an ageing value anew beside its answer, so that a steady caller never waits.
+    async fn kept_fresh<V: Clone + Send + 'static, F>(
+        &self,
+        cache: &Arc<Cache<String, V>>,
+        name: &str,
+        fetch: impl Fn(Client, String) -> F,
+    ) -> Result<V, Error>
+    where
+        F: Future<Output = Result<V, Error>> + Send + 'static,
+    {
+        let (app, fetch) = (self.client.app_changes(), || {
+            fetch(self.client.clone(), name.into())
+        });
+        let value = self
+            .cached(cache, name.into(), async { fetch().await })
+            .await?;
+        if cache.begin_renewal((app, name)) {
+            let (cache, name, fetch) = (cache.clone(), name.to_owned(), fetch());
+            tokio::spawn(async move {
+                let renewed = cache.get_or((app, name.clone()), || false, fetch).await;
+                // In an outage the old value serves to its end.
+                if renewed.is_err_and(|it| !matches!(it.code, Code::Unavailable | Code::Overloaded))
+                {
+                    cache.invalidate(&name);
+                }
+            });
+        }
+        Ok(value)
+    }
+
     fn is_awaited(&self) -> impl Fn() -> bool + use<> {
         let caller = self.caller.clone();
         move || caller.as_ref().is_none_or(Stream::is_open)
@@ -195,40 +235,54 @@ impl Backend {
     }
 
     pub async fn get(&self, name: &str, which: Which) -> Result<Secret, Error> {
-        let fetch = self.client.get_version(name, which);
         match &self.secrets {
             Some(secrets) if which == Which::Current && self.may_share_reads() => {
-                self.cached(secrets, name.into(), fetch).await
+                let fetch = |client: Client, name: String| async move {
+                    client.get_version(&name, which).await
+                };
+                self.kept_fresh(secrets, name, fetch).await
             }
-            _ => fetch.await,
+            _ => self.client.get_version(name, which).await,
         }
     }
 
     pub async fn history(&self, name: &str, values: Values) -> Result<Option<History>, Error> {
-        let fetch = self.client.history(name, values);
-        let may_cache = |_: &_| values == Values::Newest && self.may_share_reads();
-        let Some(histories) = self.histories.as_ref().filter(may_cache) else {
-            return fetch.await;
-        };
-        let history = self.cached(histories, name.into(), fetch).await?;
-        // Like a plain read, it keeps no absence.
-        if history
-            .as_ref()
-            .and_then(|it| it.revisions.last()?.value.as_ref())
-            .is_none()
-        {
-            histories.invalidate(name);
+        match &self.histories {
+            Some(histories) if values == Values::Newest && self.may_share_reads() => {
+                let fetch = |client: Client, name: String| async move {
+                    client.history(&name, values).await
+                };
+                self.kept_fresh(histories, name, fetch).await
+            }
+            _ => self.client.history(name, values).await,
         }
-        Ok(history)
     }
 
     /// The name of the key that an alias points to, as `fetch` found it a moment ago.
-    pub async fn recent_target<E>(
+    pub async fn recent_target<F>(
         &self,
         alias: &str,
-        fetch: impl Future<Output = Result<String, E>>,
-    ) -> Result<String, E> {
-        self.cached(&self.aliases, alias.into(), fetch).await
+        fetch: impl Fn(Client, String) -> F,
+    ) -> Result<Option<String>, Error>
+    where
+        F: Future<Output = Result<Option<String>, Error>> + Send + 'static,
+    {
+        self.kept_fresh(&self.aliases, alias, fetch).await
+    }
+
+    /// It is [known](Self::known_key) from then on.
+    pub async fn key(&self, name: &str) -> Result<KeyInfo, Error> {
+        let app = self.client.app_changes();
+        let info = self.client.key(name).await;
+        let known = info.as_ref().ok().and_then(KnownKey::of);
+        self.guesses.keys.set((app, name.into()), known);
+        info
+    }
+
+    pub fn known_key(&self, name: &str) -> Option<KnownKey> {
+        let app = self.client.app_changes();
+        let known = self.guesses.keys.get(&(app, name.into()));
+        known.filter(|_| self.client.stays_app(app))
     }
 
     /// Patches of one secret that run together would make each other start over. Those that wait share an outage's error.
@@ -286,6 +340,9 @@ impl Backend {
         let caches = self.secrets.as_ref().zip(self.histories.as_ref());
         let names = kedge_core::audit::Verb::each(&write).map(|(_, name)| name.to_owned());
         let cached = caches.map(|caches| (caches, Vec::from_iter(names)));
+        // Its next write would otherwise be sent in vain.
+        self.guesses.documents.take(&write.name);
+        self.guesses.versions.take(&write.name);
         let alias = matches!(write.action, Action::LabelKey { .. }).then(|| write.name.clone());
         let client = self.client.awaited_while(self.is_awaited());
         let send = |write, nonce| client.write_under(write, Some(nonce));

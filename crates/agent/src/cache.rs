@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 pub(crate) struct Cache<K, V> {
     lifetime: Duration,
     capacity: usize,
-    version_of: fn(&V) -> u64,
+    /// `None` for an answer that is not to be kept.
+    version_of: fn(&V) -> Option<u64>,
     state: Mutex<State<K, V>>,
 }
 
@@ -32,14 +33,20 @@ struct Place<V> {
     least_version: u64,
     /// With when it was asked for.
     value: Option<(Duration, V)>,
+    /// Whether a fetch has begun that is to replace that value.
+    is_renewed: bool,
 }
 
 impl<K: Hash + Eq + Clone, V: Clone> Cache<K, V> {
     pub fn new(lifetime: Duration, capacity: usize) -> Self {
-        Self::of_versions(lifetime, capacity, |_| 0)
+        Self::of_versions(lifetime, capacity, |_| Some(0))
     }
 
-    pub fn of_versions(lifetime: Duration, capacity: usize, version_of: fn(&V) -> u64) -> Self {
+    pub fn of_versions(
+        lifetime: Duration,
+        capacity: usize,
+        version_of: fn(&V) -> Option<u64>,
+    ) -> Self {
         let state = State {
             places: HashMap::new(),
             last_place: 0,
@@ -73,13 +80,20 @@ impl<K: Hash + Eq + Clone, V: Clone> Cache<K, V> {
             }
         };
         let value = fetch.await?;
+        let Some(version) = (self.version_of)(&value) else {
+            self.invalidate(&key);
+            return Ok(value);
+        };
         if let Some((number, known)) = before
             && let Some(place) = self.state.lock().places.get_mut(&key)
             && place.number == number
             // A value is as new as all that was known before its fetch, such as a change to its metadata.
-            && let version = (self.version_of)(&value).max(known)
+            && let version = version.max(known)
             && version >= place.least_version
+            // An alias has no version to tell by.
+            && (version > place.least_version || place.value.as_ref().is_none_or(|it| it.0 <= asked))
         {
+            place.is_renewed = false;
             (place.value, place.least_version) = (Some((asked, value.clone())), version);
         }
         Ok(value)
@@ -102,6 +116,7 @@ impl<K: Hash + Eq + Clone, V: Clone> Cache<K, V> {
             app,
             least_version: 0,
             value: None,
+            is_renewed: false,
         };
         state.places.insert(key, place);
         Some(state.last_place)
@@ -124,6 +139,15 @@ impl<K: Hash + Eq + Clone, V: Clone> Cache<K, V> {
 }
 
 impl<V: Clone> Cache<String, V> {
+    /// True once for each value, when half of its lifetime is over.
+    pub fn begin_renewal(&self, (app, name): (u64, &str)) -> bool {
+        let places = &mut self.state.lock().places;
+        let is_ageing = |(at, _): &(Duration, V)| uptime() >= *at + self.lifetime / 2;
+        (places.get_mut(name))
+            .filter(|it| it.app == app && it.value.as_ref().is_some_and(is_ageing))
+            .is_some_and(|it| !std::mem::replace(&mut it.is_renewed, true))
+    }
+
     pub fn note(&self, sighting: Sighting<'_>) {
         let places = &mut self.state.lock().places;
         match sighting {
@@ -200,10 +224,34 @@ mod tests {
 
     #[tokio::test]
     async fn a_slow_read_does_not_replace_a_newer_one() {
-        let cache = Cache::of_versions(Duration::from_secs(500), 8, |it| u64::from(*it));
+        let cache = Cache::of_versions(Duration::from_secs(500), 8, |it| Some(u64::from(*it)));
         let overtaken = async { Ok::<_, ()>(read(&cache, 0, 2).await - 1) };
         assert_eq!(cache.get_or((0, 0), || true, overtaken).await, Ok(1));
         assert_eq!(read(&cache, 0, 3).await, 2);
+    }
+
+    #[tokio::test]
+    async fn a_value_is_renewed_once_and_a_late_fetch_does_not_undo_that() {
+        let cache = Cache::new(Duration::from_secs(10), 8);
+        let wake_at = |seconds| replace(Some(Box::new(Slept(seconds))));
+        let is_due_at = |seconds| {
+            wake_at(seconds);
+            cache.begin_renewal((0, "a"))
+        };
+        let fetch =
+            |value| cache.get_or((0, "a".into()), || false, async move { Ok::<_, ()>(value) });
+        wake_at(0);
+        let late = async {
+            fetch(1).await?;
+            assert_eq!([4, 5, 6].map(is_due_at), [false, true, false]);
+            fetch(2).await.map(|_| 1)
+        };
+        cache.get_or((0, "a".into()), || true, late).await.unwrap();
+        assert_eq!([10, 11].map(is_due_at), [false, true]);
+        assert_eq!(
+            cache.get_or((0, "a".into()), || true, fetch(3)).await,
+            Ok(2)
+        );
     }
 
     #[tokio::test]

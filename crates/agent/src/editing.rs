@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kedge_client::{Action, Code, Condition, Error, History, Write};
+use kedge_client::{Action, Code, Condition, Error, History, Write, Written};
 
-use crate::backend::Backend;
+use crate::backend::{Backend, Turn};
 
 /// A patch starts over this often when another write comes between its read and its write.
 pub(crate) const PATCH_ATTEMPTS: usize = 16;
@@ -38,20 +38,43 @@ where
 pub(crate) async fn edit_under<T, E: From<Error>, F>(
     backend: &Backend,
     name: &str,
-    mut idempotency_key: Option<String>,
+    idempotency_key: Option<String>,
     read: impl Fn() -> F,
     decide: impl Fn(Option<History>) -> Result<(Option<Action>, T), E>,
 ) -> Result<T, E>
 where
     F: Future<Output = Result<Option<History>, Error>>,
 {
+    let turn = &mut begin(backend, name).await?;
+    Ok(
+        edit_in(turn, (backend, name), idempotency_key, read, decide)
+            .await?
+            .0,
+    )
+}
+
+pub(crate) async fn begin(backend: &Backend, name: &str) -> Result<Turn, Error> {
     let mut turn = backend.turn_to_patch(name).await?;
     // An answer that needs no write must not be undone by an earlier one either.
     turn.share(backend.settle(name).await)?;
+    Ok(turn)
+}
+
+/// [`edit_under`], in a turn that has [begun](begin). It gives the write's result too.
+pub(crate) async fn edit_in<T, E: From<Error>, F>(
+    turn: &mut Turn,
+    (backend, name): (&Backend, &str),
+    mut idempotency_key: Option<String>,
+    read: impl Fn() -> F,
+    decide: impl Fn(Option<History>) -> Result<(Option<Action>, T), E>,
+) -> Result<(T, Option<Written>), E>
+where
+    F: Future<Output = Result<Option<History>, Error>>,
+{
     for attempt in 1..=PATCH_ATTEMPTS {
         let (action, answer) = decide(turn.share(read().await)?)?;
         let Some(action) = action else {
-            return Ok(answer);
+            return Ok((answer, None));
         };
         let write = Write {
             idempotency_key: idempotency_key.take(),
@@ -64,7 +87,7 @@ where
                 if is_keyed
                     && matches!(error.code, Code::IdempotencyKeyReused | Code::Overloaded) => {}
             Err(error) if error.code == Code::VersionMismatch => give_way(attempt).await,
-            written => return Ok(written.map(|_| answer)?),
+            written => return Ok((answer, Some(written?))),
         }
     }
     Err(contended().into())

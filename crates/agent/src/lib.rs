@@ -13,6 +13,7 @@ pub mod doubts;
 mod duties;
 mod editing;
 mod folders;
+mod guesses;
 pub mod kubernetes;
 mod listener;
 mod local;

@@ -67,6 +67,82 @@ fn a_destroyed_secret_keeps_its_kind() {
 }
 
 #[test]
+fn a_write_heeds_what_came_since_the_agents_last() {
+    let cluster = Cluster::start();
+    let (_running, agent) = agent(&cluster, &[]);
+    let write = |value| vault(&agent, "data/kind", json!({"data": {"value": value}}));
+    write("one");
+    write("two");
+    cluster.curl("demo", 0).put("kind", "plain").ok();
+    write("three");
+    assert_eq!(agent.get("kind").ok(), "three");
+}
+
+#[test]
+fn a_rollback_after_other_edits_gets_the_old_bytes() {
+    let cluster = Cluster::start();
+    let (_running, agent) = agent(&cluster, &[]);
+    let old = r#"{ "b": {"y": "\u0031", "x": 2}, "a": 1 }"#;
+    agent.put("edited", old).ok();
+    let edits = [
+        json!({"a": 2}),
+        json!({"a": 3}),
+        serde_json::from_str(old).unwrap(),
+    ];
+    for (cas, data) in (1..).zip(edits) {
+        vault(
+            &agent,
+            "data/edited",
+            json!({"data": data, "options": {"cas": cas}}),
+        );
+    }
+    assert_eq!(agent.get("edited").ok(), old);
+}
+
+#[test]
+fn a_new_key_of_an_old_name_signs_as_its_own_kind() {
+    let cluster = Cluster::start();
+    (cluster.admin(&["app", "quota", "demo", "--min-destroy-wait", "0s"])).ok();
+    let (_running, agent) = agent(&cluster, &[]);
+    let keys = |line: &str| {
+        cluster
+            .kedge("demo")
+            .arg("keys")
+            .args(line.split(' '))
+            .run()
+            .ok()
+    };
+    // In base64. A P-256 signature is longer than an Ed25519 one only in ASN.1.
+    let kinds = [
+        ("ed25519", 88..=88),
+        ("p256", 92..=96),
+        ("ed25519", 88..=88),
+        ("rsa2048", 344..=344),
+    ];
+    for (kind, length) in kinds {
+        keys(&format!("create jwt --kind {kind}"));
+        let signed = agent.request(
+            "POST",
+            "/v1/transit/sign/jwt",
+            &[],
+            br#"{"input": "NDI0Mg=="}"#,
+        );
+        let signature = signed.json()["data"]["signature"].take();
+        let signature = signature.as_str().unwrap().rsplit(':').next().unwrap();
+        assert!(length.contains(&signature.len()), "{kind}: {signature}");
+        keys("destroy jwt --wait 0s");
+        wait_until("its end", || {
+            cluster
+                .kedge("demo")
+                .args(["keys", "destroy", "jwt", "--confirm"])
+                .run()
+                .code
+                == Some(0)
+        });
+    }
+}
+
+#[test]
 fn a_callers_date_vetoes_through_the_agent_and_its_caches() {
     let cluster = Cluster::start();
     let (_running, agent) = agent(&cluster, &["--cache-secrets", "600"]);

@@ -8,7 +8,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use kedge_core::limits::MAX_LEASED_DECRYPTS;
+use kedge_core::limits::{MAX_BATCH, MAX_LEASED_DECRYPTS};
 use kedge_node::RoundNumbers;
 use parking_lot::Mutex;
 
@@ -17,7 +17,8 @@ const KEYS: usize = 4096;
 
 #[derive(Default)]
 pub struct Allowance {
-    keys: Count<KEYS, { KEYS / 2 }>,
+    /// A round follows each whole batch, so that four fit in one round trip.
+    keys: Count<KEYS, MAX_BATCH>,
     /// So few that each is followed by a confirm, which a decryption without a lease costs too.
     decrypts: Count<MAX_LEASED_DECRYPTS, 1>,
 }
@@ -142,7 +143,18 @@ mod tests {
             };
             assert!(clients[turn % 8].spend(1, rounds, || answered += 1));
         }
-        assert!((19..=21).contains(&answered), "{answered}");
+        assert_eq!(answered, (10 * KEYS / MAX_BATCH) as u64);
+    }
+
+    #[test]
+    fn four_batches_in_each_round_trip_never_wait() {
+        let (mut allowance, mut began) = (Allowance::default(), Vec::new());
+        for now in 0..100 {
+            let answered = began.iter().filter(|at| **at + 4 <= now).count() as u64;
+            let next = began.len() as u64 + 1;
+            let rounds = RoundNumbers { next, answered };
+            assert!(allowance.spend(MAX_BATCH, rounds, || began.push(now)));
+        }
     }
 
     #[test]

@@ -56,6 +56,13 @@ pub fn is_same(a: &Document, b: &Document) -> bool {
     has_same_fields(a, b, MAX_DEPTH)
 }
 
+/// Documents that are [the same](is_same) have the same outline. `None` if a number is too large, or it is nested too deeply.
+pub fn outline(document: &Document) -> Option<Vec<u8>> {
+    let mut value: Value = serde_json::from_slice(&to_value(document)).ok()?;
+    value.sort_all_objects();
+    serde_json::to_vec(&value).ok()
+}
+
 fn has_same_fields(a: &Document, b: &Document, depth: usize) -> bool {
     a.keys().eq(b.keys())
         && a.values()

@@ -8,6 +8,7 @@ pub mod asn1;
 mod call;
 pub mod document;
 mod fields;
+mod known_key;
 pub mod kv;
 pub mod labels;
 pub mod marks;
@@ -19,4 +20,5 @@ pub mod transit;
 
 pub use call::{Call, is_login, is_public};
 pub use fields::Fields;
+pub use known_key::KnownKey;
 pub use source::{Change, Source};

@@ -1,14 +1,14 @@
 //! One client's secrets and keys, as a server reaches them.
 
 use bytes::Bytes;
-use kedge_client::{Code, Error, KeyInfo, KeyState, KeyUse, Page, Used};
+use kedge_client::{Error, KeyInfo, KeyUse, Kind, Page, Used};
 use kedge_core::{
     mounts::Mount,
     named::KeyUses,
     query::{Found, History, Query, Values},
 };
 
-use crate::{Fields, answer::Answer};
+use crate::{Fields, KnownKey, answer::Answer};
 
 /// A request that would change a secret, a key or a setting.
 pub struct Change<'a> {
@@ -41,9 +41,19 @@ pub trait Source: Sync {
         history(self, name, values)
     }
 
+    /// From the last [`Self::learn_kind`], if it remembers those.
+    fn known_key(&self, _name: &str) -> Option<KnownKey> {
+        None
+    }
+
+    /// To remember a key, it reads all of its versions.
+    fn learn_kind(&self, name: &str) -> impl Future<Output = Result<Kind, Error>> + Send {
+        kind(self, name)
+    }
+
     fn change(&self, change: Change<'_>) -> impl Future<Output = Answer> + Send;
 
-    /// For the first encryption under a name. It fails with [`Code::VersionMismatch`] if the key exists.
+    /// For the first encryption under a name. It fails with [`VersionMismatch`](kedge_client::Code) if the key exists.
     fn make_key(&self, name: &str) -> impl Future<Output = Result<(), Error>> + Send;
 }
 
@@ -75,15 +85,10 @@ pub(crate) async fn key(source: &impl Source, name: &str) -> Result<KeyInfo, Err
     Ok(find!(source, Query::Key(name.into()), Found::Key))
 }
 
-pub(crate) async fn key_if_any(source: &impl Source, name: &str) -> Result<Option<KeyInfo>, Error> {
-    match key(source, name).await {
-        Err(error) if error.code == Code::NotFound => Ok(None),
-        found => found.map(Some),
-    }
-}
-
-pub(crate) async fn key_state(source: &impl Source, name: &str) -> Result<KeyState, Error> {
-    Ok(find!(source, Query::KeyState(name.into()), Found::Key).state)
+pub(crate) async fn kind(source: &(impl Source + ?Sized), name: &str) -> Result<Kind, Error> {
+    Ok(find!(source, Query::KeyState(name.into()), Found::Key)
+        .state
+        .kind)
 }
 
 pub(crate) async fn use_keys(

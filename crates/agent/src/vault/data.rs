@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use kedge_api::Response;
-use kedge_client::{Action, Code, Condition, Error, Write};
+use kedge_client::{Action, Code, Condition, Error, Write, Written};
 use kedge_core::{
-    query::{Kept, Values},
+    query::{History, Kept, Values},
     revise::Revise,
     write::Outcome,
 };
@@ -27,13 +27,6 @@ struct Put {
     ignored: Vec<String>,
 }
 
-/// What became of a write that was applied.
-struct Stored {
-    number: u64,
-    created_s: u32,
-    has_labels: bool,
-}
-
 pub(super) async fn write(backend: &Backend, name: &str, fields: Fields) -> Answer {
     let Put {
         document,
@@ -42,8 +35,21 @@ pub(super) async fn write(backend: &Backend, name: &str, fields: Fields) -> Answ
     } = Put::parse(fields)?;
     let backend = &backend.known_by(&("put", document::to_value(&document), cas));
     let write = |value, condition| store(backend, name, value, cas, condition);
-    let stored = plain::store(backend, name, (&document, cas > Some(0)), write).await?;
-    Ok(stored.answer(backend, name, &ignored).await)
+    let written = plain::store(backend, name, (&document, cas), write);
+    // The answer has the labels, so those are read beside the write if the last one found any.
+    let early = async {
+        backend.guesses.labelled.get(&name.into())?;
+        labels(backend, name).await
+    };
+    let (written, mut history) = tokio::join!(written, early);
+    let written = written?;
+    let has_labels = written.added.is_some_and(|it| it.has_labels);
+    (backend.guesses.labelled).set(name.into(), has_labels.then_some(()));
+    history = history.filter(|it| has_labels && !it.labels.is_empty());
+    if has_labels && history.is_none() {
+        history = labels(backend, name).await;
+    }
+    Ok(stored(written, &history.unwrap_or_default(), &ignored))
 }
 
 pub(super) async fn patch(backend: &Backend, name: &str, fields: Fields) -> Answer {
@@ -72,7 +78,7 @@ pub(super) async fn patch(backend: &Backend, name: &str, fields: Fields) -> Answ
         let unchanged = Condition::Version(newest.version);
         match store(backend, name, value, patch.cas, unchanged).await {
             Err(error) if error.code == Code::VersionMismatch => give_way(attempt).await,
-            stored => return Ok(stored?.answer(backend, name, &patch.ignored).await),
+            written => return Ok(stored(written?, &history, &patch.ignored)),
         }
     }
     Err(contended().into())
@@ -91,21 +97,18 @@ impl Put {
     }
 }
 
-impl Stored {
-    async fn answer(self, backend: &Backend, name: &str, ignored: &[String]) -> Response {
-        let mut history = None;
-        if self.has_labels {
-            // The write stands, whatever becomes of this read.
-            let found = backend.client.history(name, Values::None).await;
-            history = found.ok().flatten();
-        }
-        let revision = Kept {
-            number: self.number,
-            created_s: self.created_s,
-            ..Kept::default()
-        };
-        answer::warned(&describe(&revision, &history.unwrap_or_default()), ignored)
-    }
+/// The write stands, whatever becomes of this read.
+async fn labels(backend: &Backend, name: &str) -> Option<History> {
+    backend.client.history(name, Values::None).await.ok()?
+}
+
+fn stored(written: Written, labelled: &History, ignored: &[String]) -> Response {
+    let revision = Kept {
+        number: written.added.map_or(written.version, |it| it.number),
+        created_s: written.added.map_or(0, |it| it.created_s),
+        ..Kept::default()
+    };
+    answer::warned(&describe(&revision, labelled), ignored)
 }
 
 async fn store(
@@ -114,12 +117,7 @@ async fn store(
     value: Bytes,
     follows: Option<u64>,
     condition: Condition,
-) -> Result<Stored, Error> {
+) -> Result<Written, Error> {
     let action = Action::Revise(Revise::Add { value, follows });
-    let written = backend.write(Write::new(name, action, condition)).await?;
-    Ok(Stored {
-        number: written.added.map_or(written.version, |it| it.number),
-        created_s: written.added.map_or(0, |it| it.created_s),
-        has_labels: written.added.is_some_and(|it| it.has_labels),
-    })
+    backend.write(Write::new(name, action, condition)).await
 }

@@ -22,7 +22,7 @@ pub(super) async fn change(backend: &Backend, change: Change<'_>) -> Answer {
             let backend = &backend.known_by(&("put", document::to_value(&document)));
             let put =
                 |value, condition| backend.write(Write::new(name, Action::put(value), condition));
-            plain::store(backend, name, (&document, false), put).await?;
+            plain::store(backend, name, (&document, None), put).await?;
         }
         "DELETE" => match backend
             .write(Write::new(name, Action::Delete, Condition::Always))

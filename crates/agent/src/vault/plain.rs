@@ -5,13 +5,18 @@
 //!
 //! No client can read a value that is deleted, but a node tells its kind. A destroyed value's is stored first.
 
+use std::{
+    hash::{BuildHasher, RandomState},
+    sync::LazyLock,
+};
+
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use kedge_client::{Code, Condition, Error};
+use kedge_client::{Code, Condition, Error, Written};
 use kedge_core::{
     log::ValueKind,
     query::{History, Kept, Values},
-    revise::Revise,
+    revise::{MAX_KEPT, Revise},
 };
 use kedge_vault::{
     answer::{Failure, invalid},
@@ -22,6 +27,7 @@ use kedge_vault::{
 use crate::{
     backend::Backend,
     editing::{PATCH_ATTEMPTS, contended, give_way},
+    guesses::AfterWrite,
 };
 
 /// Whether the document looks like a plain value.
@@ -41,37 +47,107 @@ async fn history(backend: &Backend, name: &str) -> Result<Option<History>, Error
     Ok(history)
 }
 
-/// Has `write` store the document's bytes. `is_edit` says that the writer has read the secret first.
-pub(super) async fn store<T, F: Future<Output = Result<T, Error>>>(
+/// Has `write` store the document's bytes. A `cas` above 0 says that the writer has read the secret first.
+pub(super) async fn store<F: Future<Output = Result<Written, Error>>>(
     backend: &Backend,
     name: &str,
-    (document, is_edit): (&Document, bool),
+    (document, cas): (&Document, Option<u64>),
     write: impl Fn(Bytes, Condition) -> F,
-) -> Result<T, Failure> {
+) -> Result<Written, Failure> {
+    let is_edit = cas > Some(0);
+    if !is_edit && !is_like(document) {
+        return Ok(write(document::to_value(document).into(), Condition::Always).await?);
+    }
+    let own = &backend.guesses.documents;
+    let write = async |value: Bytes, condition, (before, kept): (u64, Option<Vec<u64>>)| {
+        let written = write(value.clone(), condition).await?;
+        let hash = || kept.and_then(|it| with_hash(it, &value));
+        let after = AfterWrite {
+            is_plain: is_plain(&value),
+            kept: written
+                .added
+                .filter(|_| is_edit)
+                .map(|it| it.number)
+                .zip(hash()),
+        };
+        own.note(name, before, written.version, after);
+        Ok::<_, Error>(written)
+    };
+    if let Some((version, last)) = own.take(name)
+        && let Some(value) = bytes_after(&last, document, cas)
+    {
+        // † Another writer may have changed the kind, or stored this document in other bytes.
+        let unchanged = Condition::Version(version);
+        match write(value, unchanged, (version, last.kept.map(|it| it.1))).await {
+            Err(error) if error.code == Code::VersionMismatch => {}
+            written => return Ok(written?),
+        }
+    }
     let mut unless_shown = Condition::Absent;
     loop {
-        let mut found = None;
-        if is_edit || is_like(document) {
-            found = match history(backend, name).await {
-                // A client that may only write has read nothing to write back.
-                Err(error) if error.code == Code::Forbidden => None,
-                found => Some(found?.unwrap_or_default()),
-            };
-        }
+        let found = match history(backend, name).await {
+            // A client that may only write has read nothing to write back.
+            Err(error) if error.code == Code::Forbidden => None,
+            found => Some(found?.unwrap_or_default()),
+        };
         let is_shown = |it: &History| it.revisions.last().is_some_and(|it| it.value.is_some());
         // A first value that comes meanwhile decides the kind.
         let condition = match found.as_ref().is_none_or(is_shown) {
             true => Condition::Always,
             false => unless_shown,
         };
-        let value = bytes_for(document, &found.unwrap_or_default(), is_edit)?;
-        match write(value, condition).await {
+        let kept = found.as_ref().filter(|_| is_edit).and_then(hashes);
+        let found = found.unwrap_or_default();
+        let before = found.revisions.last().map_or(0, |it| it.version);
+        match write(
+            bytes_for(document, &found, is_edit)?,
+            condition,
+            (before, kept),
+        )
+        .await
+        {
             Err(it) if it.code == Code::VersionMismatch && condition == Condition::Absent => {
                 unless_shown = Condition::Always;
             }
             written => return Ok(written?),
         }
     }
+}
+
+/// What [`bytes_for`] gives if nothing has followed that write, unless the kept values might count.
+fn bytes_after(last: &AfterWrite, document: &Document, cas: Option<u64>) -> Option<Bytes> {
+    let is_edit = cas > Some(0);
+    if is_edit {
+        let (number, kept) = last.kept.as_ref()?;
+        // † A rollback gets exactly the old bytes.
+        let is_new = !kept.contains(&hash(document)?);
+        (is_new && cas == Some(*number)).then_some(())?;
+    }
+    let newest = Kept {
+        is_object: Some(!last.is_plain),
+        ..Kept::default()
+    };
+    let history = History {
+        revisions: vec![newest],
+        ..History::default()
+    };
+    bytes_for(document, &history, is_edit).ok()
+}
+
+/// Of all values that could be read, now or after an undelete.
+fn hashes(history: &History) -> Option<Vec<u64>> {
+    let mut kept = history.revisions.iter().filter(|it| !it.is_destroyed);
+    kept.try_fold(Vec::new(), |all, it| with_hash(all, it.value.as_ref()?))
+}
+
+fn with_hash(mut kept: Vec<u64>, value: &[u8]) -> Option<Vec<u64>> {
+    kept.push(hash(&document::from_value(value))?);
+    (kept.len() <= MAX_KEPT as usize).then_some(kept)
+}
+
+fn hash(document: &Document) -> Option<u64> {
+    static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    Some(KEY.hash_one(document::outline(document)?))
 }
 
 fn bytes_for(document: &Document, history: &History, is_edit: bool) -> Result<Bytes, Failure> {

@@ -9,7 +9,7 @@ use kedge_core::{
     mounts::Engine,
     query::{Found, History, Query, Values},
 };
-use kedge_vault::{Change, Source, answer::Answer};
+use kedge_vault::{Change, KnownKey, Source, answer::Answer};
 use tokio::time::timeout;
 
 use super::{keys, kv1, kv2};
@@ -46,6 +46,14 @@ impl Source for Backend {
 
     async fn values(&self, name: &str, values: Values) -> Result<Option<History>, Error> {
         self.history(name, values).await
+    }
+
+    fn known_key(&self, name: &str) -> Option<KnownKey> {
+        self.known_key(name)
+    }
+
+    async fn learn_kind(&self, name: &str) -> Result<Kind, Error> {
+        Ok(self.key(name).await?.state.kind)
     }
 
     async fn change(&self, change: Change<'_>) -> Answer {

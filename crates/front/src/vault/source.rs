@@ -17,7 +17,7 @@ const LISTED_BYTES: usize = 64;
 
 pub struct Node<'a> {
     client: &'a Client,
-    /// The confirm that let the request be read. Its first step needs no other.
+    /// The confirm that let the request be read. Its first step needs no other, nor does a key's use after a look at its kind.
     ticket: Mutex<Option<Ticket>>,
     date_ms: Option<u64>,
     /// For all that its steps have found, since a listing keeps every page's names.
@@ -35,7 +35,11 @@ impl<'a> Node<'a> {
     }
 
     async fn ask(&self, op: Op, request: Request<'_>) -> Result<Answer, Error> {
-        let (call, ticket) = (Call::new(0).dated(self.date_ms), self.ticket.lock().take());
+        let ticket = match request {
+            Request::Query(Query::KeyState(_)) => self.ticket.lock().clone(),
+            _ => self.ticket.lock().take(),
+        };
+        let call = Call::new(0).dated(self.date_ms);
         let answered = self
             .client
             .answer_after(request, call, ticket.as_ref())

@@ -53,7 +53,7 @@ async fn refuse_what_vault_cannot_open(
         // The usual ciphertext shows by its length that the key need not be read.
         let may_be_rsa = Kind::ALL.iter().any(|it| it.rsa_bytes() == Some(length));
         if asked.op == KeyOp::Encrypt && may_be_rsa && kind.is_none() {
-            kind = Some(source::key_state(source, &asked.key).await?.kind);
+            kind = Some(source::kind(source, &asked.key).await?);
         }
         let why = match asked.op {
             KeyOp::Encrypt if kind.is_some_and(Kind::is_rsa) => {

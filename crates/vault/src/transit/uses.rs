@@ -40,6 +40,13 @@ struct Options {
     shows_data_key: bool,
 }
 
+/// A request's items, and the result of each that is well formed.
+struct Tried {
+    options: Options,
+    asked: Vec<Result<KeyUse, Failure>>,
+    results: checks::Results,
+}
+
 pub(super) async fn run(
     source: &impl Source,
     op: KeyOp,
@@ -53,7 +60,7 @@ pub(super) async fn run(
         KeyOp::Verify if !given.iter().any(has_signature) => KeyOp::CheckHmac,
         op => op,
     };
-    let mut options = Options::parse(op, &mut fields, hash, shows_data_key)?;
+    let options = Options::parse(op, &mut fields, hash, shows_data_key)?;
     let partial = fields.number("partial_failure_response_code")?;
     let is_batch = batch.is_some();
     if let Some(items) = &batch {
@@ -68,55 +75,16 @@ pub(super) async fn run(
         }
         fields.refuse_rest(&[&HARMLESS[..], &REPLACED_BY_BATCH].concat())?;
     }
-    let mut items = batch.unwrap_or(vec![fields]);
-    // Only the key's kind says how a signature is written.
-    if matches!(op, KeyOp::Sign | KeyOp::Verify) {
-        options.kind = source::key_state(source, key).await.map_err(refused)?.kind;
-        options.choice.check_fit(options.kind)?;
-    } else if (options.choice.names_scheme || items.iter().any(names_scheme))
-        && let Some(info) = source::key_if_any(source, key).await.map_err(refused)?
-    {
-        options.kind = info.state.kind;
-    }
-
-    let read = |item: &mut Fields| {
-        let mut asked = options.read(op, key, item)?;
-        asked.method = options.choice.method(asked.op, options.kind);
-        if (check_scheme(item)? || options.choice.names_scheme) && !options.kind.is_rsa() {
-            return Err(invalid(
-                "no RSA key has this name, and no other takes a `padding_scheme`",
-            ));
-        }
-        if options.is_prehashed {
-            asked.op = (asked.op.of_digest())
-                .ok_or_else(|| unsupported("`prehashed`, but for signatures"))?;
-        }
-        item.refuse_rest(&HARMLESS).map(|()| asked)
+    let items = batch.unwrap_or(vec![fields]);
+    // Only the key's kind says how a signature is written, and whether a padding fits.
+    let needs_kind = matches!(op, KeyOp::Sign | KeyOp::Verify)
+        || options.choice.names_scheme
+        || items.iter().any(names_scheme);
+    let tried = match needs_kind {
+        true => try_by_kind(source, (op, key), options, &items).await?,
+        false => Tried::of(source, (op, key), options, &items).await?,
     };
-    let asked = Vec::from_iter(items.iter_mut().map(read));
-    let uses = Vec::from_iter(asked.iter().flatten().cloned());
-    let mut results = checks::run(source, options.choice, &uses).await?;
-    let is_missing =
-        |it: &Result<Used, Error>| it.as_ref().is_err_and(|it| it.code == Code::NotFound);
-    let fits_a_new_key = uses.iter().any(|it| it.version <= 1);
-    if op == KeyOp::Encrypt && fits_a_new_key && results.iter().any(is_missing) {
-        // As in Vault, the first encryption makes the key. Another client may be making it too.
-        match source.make_key(key).await {
-            Err(error) if error.code != Code::VersionMismatch => return Err(error.into()),
-            Err(_) => results = source::use_keys(source, uses).await?,
-            Ok(()) => {
-                let used = source::use_keys(source, uses).await.and_then(blame_key);
-                results = used.map_err(|it| it.in_doubt("the key was made, and its use got"))?;
-            }
-        }
-    }
-    let mut results = blame_key(results).map_err(refused)?.into_iter();
-    let mut answers = asked.into_iter().map(|asked| {
-        options.write(
-            asked?.op.of_message(),
-            results.next().expect("each use has a result"),
-        )
-    });
+    let mut answers = tried.into_answers()?.into_iter();
     if !is_batch {
         return Ok(answer::data(&answers.next().expect("there is one")?));
     }
@@ -145,6 +113,107 @@ pub(super) async fn run(
         status,
         answer::data(&json!({"batch_results": answers})),
     ))
+}
+
+/// It reads the key only if the results do not bear out the kind that is remembered.
+async fn try_by_kind(
+    source: &impl Source,
+    (op, key): (KeyOp, &str),
+    options: Options,
+    items: &[Fields],
+) -> Result<Tried, Failure> {
+    let try_as = |kind| Tried::of(source, (op, key), Options { kind, ..options }, items);
+    let is_signature = matches!(op, KeyOp::Sign | KeyOp::Verify);
+    let check_fit = |kind| match is_signature {
+        true => options.choice.check_fit(kind),
+        false => Ok(()),
+    };
+    let mut guessed = None;
+    if let Some(known) = (source.known_key(key)).filter(|it| check_fit(it.kind).is_ok()) {
+        let tried = try_as(known.kind).await?;
+        let is_current = tried.versions().flatten().all(|it| known.has(it));
+        let is_whole =
+            tried.asked.iter().all(Result::is_ok) && tried.versions().all(|it| it.is_some());
+        // A bad item tells nothing of the key, and must not cost a read of all its versions.
+        if is_current && (is_whole || source::kind(source, key).await == Ok(known.kind)) {
+            return Ok(tried);
+        }
+        guessed = Some(tried);
+    }
+    let kind = match source.learn_kind(key).await {
+        Err(error) if error.code == Code::NotFound && !is_signature => Kind::default(),
+        kind => kind.map_err(refused)?,
+    };
+    check_fit(kind)?;
+    match guessed.filter(|it| it.options.kind == kind) {
+        Some(tried) => Ok(tried),
+        None => try_as(kind).await,
+    }
+}
+
+impl Tried {
+    async fn of(
+        source: &impl Source,
+        (op, key): (KeyOp, &str),
+        options: Options,
+        items: &[Fields],
+    ) -> Result<Self, Failure> {
+        let read = |mut item: Fields| {
+            let mut asked = options.read(op, key, &mut item)?;
+            asked.method = options.choice.method(asked.op, options.kind);
+            if (check_scheme(&mut item)? || options.choice.names_scheme) && !options.kind.is_rsa() {
+                return Err(invalid(
+                    "no RSA key has this name, and no other takes a `padding_scheme`",
+                ));
+            }
+            if options.is_prehashed {
+                asked.op = (asked.op.of_digest())
+                    .ok_or_else(|| unsupported("`prehashed`, but for signatures"))?;
+            }
+            item.refuse_rest(&HARMLESS).map(|()| asked)
+        };
+        let asked = Vec::from_iter(items.iter().cloned().map(read));
+        let uses = Vec::from_iter(asked.iter().flatten().cloned());
+        let mut results = checks::run(source, options.choice, &uses).await?;
+        let is_missing =
+            |it: &Result<Used, Error>| it.as_ref().is_err_and(|it| it.code == Code::NotFound);
+        let fits_a_new_key = uses.iter().any(|it| it.version <= 1) && !options.kind.is_rsa();
+        if op == KeyOp::Encrypt && fits_a_new_key && results.iter().any(is_missing) {
+            // As in Vault, the first encryption makes the key. Another client may be making it too.
+            match source.make_key(key).await {
+                Err(error) if error.code != Code::VersionMismatch => return Err(error.into()),
+                Err(_) => results = source::use_keys(source, uses).await?,
+                Ok(()) => {
+                    let used = source::use_keys(source, uses).await.and_then(blame_key);
+                    results =
+                        used.map_err(|it| it.in_doubt("the key was made, and its use got"))?;
+                }
+            }
+        }
+        Ok(Self {
+            options,
+            asked,
+            results,
+        })
+    }
+
+    /// For each result, the key's version that gave it, if that is known.
+    fn versions(&self) -> impl Iterator<Item = Option<u32>> {
+        let version = |(asked, result): (&KeyUse, &Result<Used, Error>)| match result {
+            Ok(used) => Some(used.version),
+            Err(error) => (error.code == Code::VersionMismatch).then_some(asked.version),
+        };
+        self.asked.iter().flatten().zip(&self.results).map(version)
+    }
+
+    fn into_answers(self) -> Result<Vec<Result<Value, Failure>>, Failure> {
+        let mut results = blame_key(self.results).map_err(refused)?.into_iter();
+        let answer = |asked: Result<KeyUse, Failure>| {
+            let op = asked?.op.of_message();
+            (self.options).write(op, results.next().expect("each use has a result"))
+        };
+        Ok(self.asked.into_iter().map(answer).collect())
+    }
 }
 
 /// What is wrong with the key or the caller is no one item's fault.

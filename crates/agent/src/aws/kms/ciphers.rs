@@ -65,7 +65,7 @@ impl Cipher {
                 .iter()
                 .any(|it| it.rsa_bytes() == Some(bare.len()))
         {
-            key.fitting(&self.algorithm).await?;
+            key.check_used(&self.algorithm, &used).await?;
         }
         used.data = match self.is_rsa() {
             true => used.data.slice_ref(bare),
@@ -79,16 +79,15 @@ impl Cipher {
             let opened = key.run(KeyOp::Decrypt, SYMMETRIC, sealed, self.associated.clone());
             return Ok(opened.await?.data);
         }
-        let (info, method) = (
-            key.fitting(&self.algorithm).await?,
-            specs::method(&self.algorithm),
-        );
-        let ask = |it| {
-            KeyUse::new(KeyOp::Decrypt, &key.id.name, with_version(it, &sealed), "").by(method)
+        let ask = |_, it| {
+            let asked = KeyUse::new(KeyOp::Decrypt, &key.id.name, with_version(it, &sealed), "");
+            Ok(asked.by(specs::method(&self.algorithm)))
         };
-        let opened = key.try_versions(&info, Code::Invalid, ask).await?;
+        let opened = key
+            .try_versions(&self.algorithm, Code::Invalid, ask)
+            .await?;
         let why = "this blob was made with another key or algorithm, or it is damaged";
-        Ok(opened.ok_or_else(|| bad_ciphertext(why))?.data)
+        Ok(opened.map_err(|_| bad_ciphertext(why))?.data)
     }
 }
 

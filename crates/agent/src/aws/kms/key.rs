@@ -2,15 +2,12 @@
 
 use bytes::Bytes;
 use kedge_client::{
-    Action, Code, Condition, KeyChange, KeyInfo, KeyOp, KeyState, KeyUse, Used, Write,
+    Action, Code, Condition, KeyChange, KeyInfo, KeyOp, KeyState, KeyUse, Kind, Used, Write,
 };
 use kedge_core::{named::UNFINISHED, revise::Added};
+use kedge_vault::KnownKey;
 
-use super::{
-    ids::KeyId,
-    notes::{self, Alias},
-    specs,
-};
+use super::{ids::KeyId, notes, specs};
 use crate::aws::{
     call::Call,
     failure::Failure,
@@ -40,9 +37,7 @@ impl<'a> Key<'a> {
     pub async fn find(call: &'a Call<'a>, text: &str) -> Result<Self, Failure> {
         let mut id = parse(call, text)?;
         if id.is_alias {
-            let fetch =
-                async { Alias::of(&notes::read(call, &id.name).await?).map(|it| it.target) };
-            let name = call.backend.recent_target(&id.name, fetch).await?;
+            let name = notes::recent_target(call, &id.name).await?;
             id = KeyId::of_key(&name, &id.scope);
         }
         Ok(Self { call, id })
@@ -74,7 +69,7 @@ impl<'a> Key<'a> {
     }
 
     pub async fn info(&self) -> Result<KeyInfo, Failure> {
-        Ok(self.call.backend.client.key(&self.id.name).await?)
+        Ok(self.call.backend.key(&self.id.name).await?)
     }
 
     pub async fn has_imported(&self, version: u32) -> Result<bool, Failure> {
@@ -130,31 +125,65 @@ impl<'a> Key<'a> {
     }
 
     /// Fails unless the key can be used for this algorithm.
-    pub async fn fitting(&self, algorithm: &str) -> Result<KeyInfo, Failure> {
+    async fn fitting(&self, algorithm: &str) -> Result<KeyInfo, Failure> {
         let info = self.info().await?;
         check_fit(info.state, algorithm)?;
         check_finished(&info).map(|()| info)
     }
 
+    /// As it was last described, if it could be used for this algorithm.
+    fn known_to_fit(&self, algorithm: &str) -> Option<KnownKey> {
+        let known = self.call.backend.known_key(&self.id.name);
+        known.filter(|it| specs::check_algorithm(it.kind, algorithm).is_ok())
+    }
+
+    /// Fails unless the key that has just been used is one for this algorithm.
+    pub async fn check_used(&self, algorithm: &str, used: &Used) -> Result<(), Failure> {
+        match self.known_to_fit(algorithm) {
+            Some(known) if known.has(used.version) => Ok(()),
+            _ => self.fitting(algorithm).await.map(drop),
+        }
+    }
+
     /// AWS's signatures, MACs and RSA ciphertexts name no version, since it rotates no such key.
     /// So after the newest, each that is not retired is tried, while the result is the code `misfit`.
+    /// If none fits, it gives the key's description. That is read only if the newest that is known does not.
     pub async fn try_versions(
         &self,
-        info: &KeyInfo,
+        algorithm: &str,
         misfit: Code,
-        ask: impl Fn(u32) -> KeyUse,
-    ) -> Result<Option<Used>, Failure> {
-        let mut live = info.versions.iter().rev().filter(|it| !it.is_retired);
+        ask: impl Fn(Kind, u32) -> Result<KeyUse, Failure>,
+    ) -> Result<Result<Used, KeyInfo>, Failure> {
+        let (client, mut tried) = (&self.call.backend.client, None);
+        if let Some(known) = self.known_to_fit(algorithm)
+            && let Ok(asked) = ask(known.kind, known.newest)
+        {
+            match client.use_keys(vec![asked]).await?.swap_remove(0) {
+                Ok(used) => return Ok(Ok(used)),
+                Err(error) => tried = (error.code == misfit).then_some(known.newest),
+            }
+        }
+        let info = self.fitting(algorithm).await?;
+        let untried = info
+            .versions
+            .iter()
+            .rev()
+            .filter(|it| Some(it.number) != tried);
+        let mut live = untried.filter(|it| !it.is_retired);
         let mut count = 1;
         loop {
-            let batch = Vec::from_iter(live.by_ref().take(count).map(|it| ask(it.number)));
+            let batch = live
+                .by_ref()
+                .take(count)
+                .map(|it| ask(info.state.kind, it.number));
+            let batch = batch.collect::<Result<Vec<_>, _>>()?;
             if batch.is_empty() {
-                return Ok(None);
+                return Ok(Err(info));
             }
-            for result in self.call.backend.client.use_keys(batch).await? {
+            for result in client.use_keys(batch).await? {
                 match result {
                     Err(error) if error.code == misfit => {}
-                    result => return Ok(Some(result?)),
+                    result => return Ok(Ok(result?)),
                 }
             }
             count = VERSIONS_AT_ONCE.min(8 * count);

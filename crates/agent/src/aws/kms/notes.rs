@@ -34,8 +34,21 @@ pub(super) struct Alias {
 impl Alias {
     pub fn of(history: &History) -> Result<Self, Failure> {
         let alias: Option<Self> = Labels::of(history).note();
-        alias.ok_or_else(|| Failure::new("NotFoundException", "no alias has this name"))
+        alias.ok_or_else(no_alias)
     }
+}
+
+fn no_alias() -> Failure {
+    Failure::new("NotFoundException", "no alias has this name")
+}
+
+/// The name of the key that this alias pointed to a moment ago.
+pub(super) async fn recent_target(call: &Call<'_>, alias: &str) -> Result<String, Failure> {
+    let target = |client: Client, name: String| async move {
+        let alias = Alias::of(&fetch(&client, &name).await?.unwrap_or_default());
+        Ok(alias.ok().map(|it| it.target))
+    };
+    (call.backend.recent_target(alias, target).await?).ok_or_else(no_alias)
 }
 
 /// Empty if the name is free.

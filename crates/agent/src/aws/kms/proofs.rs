@@ -101,25 +101,26 @@ pub(super) async fn make(call: &Call<'_>, input: Input, proof: &Proof) -> Answer
 pub(super) async fn check(call: &Call<'_>, mut input: Input, proof: &Proof) -> Answer {
     let given = input.bytes(proof.field, 1..=6144).required()?;
     let asked = Asked::parse(call, input, proof, proof.check).await?;
-    let info = asked.key.fitting(&asked.algorithm).await?;
     let mismatch = || {
         Failure::new(
             proof.mismatch,
             "it does not match this message and this key",
         )
     };
-    let given = Bytes::from(specs::from_aws(info.state.kind, given).ok_or_else(mismatch)?);
-    let check = KeyUse::new(asked.op, &asked.key.id.name, asked.message, given);
-    let check = check.by(specs::method(&asked.algorithm));
-    let found = (asked.key).try_versions(&info, Code::VersionMismatch, |it| check.clone().at(it));
+    let ask = |kind, version| {
+        let given = specs::from_aws(kind, given.clone()).ok_or_else(mismatch)?;
+        let check = KeyUse::new(asked.op, &asked.key.id.name, asked.message.clone(), given);
+        Ok(check.by(specs::method(&asked.algorithm)).at(version))
+    };
+    let found = (asked.key).try_versions(&asked.algorithm, Code::VersionMismatch, ask);
     let unchecked = || {
         let why =
             "it matches no version of this key that is in use, and the retired ones can't be tried";
         Failure::new("KMSInvalidStateException", why)
     };
     match found.await? {
-        None if info.versions.iter().any(|it| it.is_retired) => return Err(unchecked()),
-        found => found.ok_or_else(mismatch)?,
+        Err(info) if info.versions.iter().any(|it| it.is_retired) => return Err(unchecked()),
+        found => found.map_err(|_| mismatch())?,
     };
     Ok(json!({
         "KeyId": asked.key.id.arn(),

@@ -56,13 +56,16 @@ pub(super) async fn current_values(
     ids: &[&SecretId],
 ) -> Result<Vec<Answer>, Failure> {
     let client = &call.backend.client;
+    let read = async |names: Vec<&String>| match names.is_empty() {
+        true => Ok(Vec::new()),
+        false => (client.read(Selection::names(names)).await).map(|it| it.secrets),
+    };
     for _ in 0..PATCH_ATTEMPTS {
-        // First, since one name that is forbidden, or whose value is lost, would fail that read.
-        let histories = join_all(
-            ids.iter()
-                .map(|id| client.history(&id.stored, Values::Newest)),
-        )
-        .await;
+        let histories = (ids.iter()).map(|id| client.history(&id.stored, Values::Newest));
+        let (histories, all) = tokio::join!(
+            join_all(histories),
+            read(ids.iter().map(|it| &it.stored).collect())
+        );
         let mut names = Vec::new();
         for (id, history) in ids.iter().zip(&histories) {
             match history {
@@ -74,9 +77,10 @@ pub(super) async fn current_values(
                 Err(_) => {}
             }
         }
-        let read = match names.is_empty() {
-            true => Vec::new(),
-            false => client.read(Selection::names(names)).await?.secrets,
+        let read = match all {
+            // One name that is forbidden, or whose value is lost, fails that whole read.
+            Err(_) if names.len() < ids.len() => read(names).await?,
+            all => all?,
         };
         let described = ids.iter().zip(histories).map(|(id, history)| {
             describe_current(

@@ -83,6 +83,17 @@ impl Secret {
         }
     }
 
+    /// For labels that this agent has written since it read these revisions. Its note may list versions that were dropped since.
+    pub fn as_written(history: History) -> Self {
+        let labels = Labels::of(&history);
+        Self {
+            note: labels.note(),
+            history,
+            labels,
+            added: Vec::new(),
+        }
+    }
+
     /// A secret is deleted while its newest value is hidden, whichever interface hid it.
     pub fn deleted_s(&self) -> Option<u32> {
         let hidden_s = self.newest().map_or(self.note.deleted_s, |it| it.deleted_s);

@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use bytes::Bytes;
-use kedge_client::{Action, Error, History, Kept, Values};
+use kedge_client::{Action, Code, Condition, History, Kept, Revise, Values, Write, Written};
 
 use super::{
     names::SecretId,
@@ -13,7 +13,11 @@ use crate::{
     aws::{call::Call, failure::Failure, input::Input, once},
     doubts::Subject,
     editing::{self, PATCH_ATTEMPTS},
+    guesses::AfterPut,
 };
+
+/// Only a read tells which versions have been dropped, and each that stays listed makes the labels longer.
+const PUTS_FOR_A_READ: usize = 10;
 
 /// The `SecretId` that is all that is left of the input.
 pub(super) fn named(call: &Call<'_>, mut input: Input) -> Result<SecretId, Failure> {
@@ -64,7 +68,10 @@ pub(super) async fn edit<T>(
     decide: impl Fn(Option<Secret>) -> Result<(Option<Action>, T), Failure>,
 ) -> Result<T, Failure> {
     let read = || call.backend.client.history(&id.stored, values);
-    edit_by(call, id, read, decide).await
+    editing::edit(call.backend, &id.stored, read, |it| {
+        decide(it.map(Secret::of))
+    })
+    .await
 }
 
 /// Like [`edit`], for a change that `decide` refuses once it `is_done`.
@@ -85,13 +92,50 @@ pub(super) async fn edit_once(
 
 /// Like [`edit`], for a write that may bring the first value. If the secret has had none, `decide` also gets the history from
 /// which to start, which numbers its versions after those of a deleted secret that the app still keeps.
+///
+/// A write that `only_adds_current` needs no read after another such.
 pub(super) async fn edit_or_begin<T>(
     call: &Call<'_>,
     id: &SecretId,
-    values: Values,
+    (values, only_adds_current): (Values, bool),
     decide: impl Fn(Option<Secret>, Option<Secret>) -> Result<(Option<Action>, T), Failure>,
 ) -> Result<T, Failure> {
-    let (client, start) = (&call.backend.client, Mutex::new(None));
+    let (backend, name) = (call.backend, &id.stored[..]);
+    let mut turn = editing::begin(backend, name).await?;
+    let note = |next: Option<History>, written: Option<Written>, puts_since_read| {
+        if let Some((history, written)) = next.zip(written).filter(|_| only_adds_current) {
+            let before = history.version;
+            let after = AfterPut {
+                history,
+                puts_since_read,
+            };
+            (backend.guesses.versions).note(name, before, written.version, after);
+        }
+    };
+    if let Some((version, mut last)) = backend.guesses.versions.take(name)
+        && only_adds_current
+        && last.puts_since_read < PUTS_FOR_A_READ
+    {
+        last.history.version = version;
+        // Only a write is checked by the cluster, so no other answer rests on what is remembered.
+        let decided = decide(Some(Secret::as_written(last.history.clone())), None);
+        if let Ok((Some(action), answer)) = decided {
+            let next = relabelled(last.history, &action);
+            let write = Write::new(name, action, Condition::Always);
+            match turn.share(backend.write(write).await) {
+                Err(it)
+                    if matches!(
+                        it.code,
+                        Code::VersionMismatch | Code::QuotaExceeded | Code::TooLarge
+                    ) => {}
+                written => {
+                    note(next, Some(written?), last.puts_since_read + 1);
+                    return Ok(answer);
+                }
+            }
+        }
+    }
+    let (client, start) = (&backend.client, Mutex::new(None));
     let read = || async {
         for _ in 0..PATCH_ATTEMPTS {
             let found = client.history(&id.stored, values).await?;
@@ -110,20 +154,27 @@ pub(super) async fn edit_or_begin<T>(
         }
         Err(editing::contended())
     };
-    let take_start = || start.lock().expect("no holder panics").take();
-    edit_by(call, id, read, |it| decide(it, take_start())).await
+    let decide = |found: Option<History>| {
+        let start = start.lock().expect("no holder panics").take();
+        let before = found
+            .clone()
+            .filter(|_| only_adds_current && start.is_none());
+        let (action, answer) = decide(found.map(Secret::of), start)?;
+        let next = (before.zip(action.as_ref())).and_then(|(it, action)| relabelled(it, action));
+        Ok::<_, Failure>((action, (answer, next)))
+    };
+    let edited = editing::edit_in(&mut turn, (backend, name), None, read, decide);
+    let ((answer, next), written) = edited.await?;
+    note(next, written, 1);
+    Ok(answer)
 }
 
-async fn edit_by<T, F: Future<Output = Result<Option<History>, Error>>>(
-    call: &Call<'_>,
-    id: &SecretId,
-    read: impl Fn() -> F,
-    decide: impl Fn(Option<Secret>) -> Result<(Option<Action>, T), Failure>,
-) -> Result<T, Failure> {
-    editing::edit(call.backend, &id.stored, read, |it| {
-        decide(it.map(Secret::of))
-    })
-    .await
+fn relabelled(history: History, action: &Action) -> Option<History> {
+    let Action::Revise(Revise::Amend(amendment)) = action else {
+        return None;
+    };
+    let labels = amendment.labels.clone();
+    Some(History { labels, ..history })
 }
 
 fn blank(found: Option<History>, kept: History) -> History {

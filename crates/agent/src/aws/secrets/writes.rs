@@ -195,11 +195,11 @@ impl Change {
 
     /// Returns the version that has its value, if it has one.
     async fn make(&self, call: &Call<'_>, id: &SecretId) -> Result<Option<Version>, Failure> {
-        let values = match self.value.is_some() && !self.stages.iter().any(|it| it == CURRENT) {
-            true => Values::Newest,
-            false => Values::None,
+        let needs = match (&self.value, self.stages.iter().any(|it| it == CURRENT)) {
+            (Some(_), false) => (Values::Newest, false),
+            (value, _) => (Values::None, value.is_some()),
         };
-        let added = store::edit_or_begin(call, id, values, |secret, start| {
+        let added = store::edit_or_begin(call, id, needs, |secret, start| {
             match self.apply(secret, start)? {
                 Some(secret) => {
                     let version = secret.version(&self.token).cloned();
