@@ -24,6 +24,7 @@ impl Checksum {
 
 pub struct FrameWriter {
     checksum: Checksum,
+    /// The frames that are not yet taken, and the one that is open.
     pub bytes: Vec<u8>,
 }
 
@@ -36,13 +37,24 @@ impl FrameWriter {
     }
 
     pub fn add(&mut self, body: &[u8]) {
-        let len = body.len() as u32;
-        self.bytes.reserve(body.len() + 24);
-        // Twice, so that a damaged length is not taken for a file that was cut.
-        self.bytes
-            .extend([len, !len].map(u32::to_le_bytes).concat());
+        let start = self.open(body.len());
         self.bytes.extend_from_slice(body);
-        self.bytes.extend(self.checksum.add(body));
+        self.close(start);
+    }
+
+    /// Returns where the body starts, which is then added to `bytes`.
+    pub fn open(&mut self, room: usize) -> usize {
+        self.bytes.reserve(room + 64);
+        self.bytes.extend([0; 8]);
+        self.bytes.len()
+    }
+
+    pub fn close(&mut self, start: usize) {
+        let (head, body) = self.bytes.split_at_mut(start);
+        let (len, checksum) = (body.len() as u32, self.checksum.add(body));
+        // Twice, so that a damaged length is not taken for a file that was cut.
+        head[start - 8..].copy_from_slice([len, !len].map(u32::to_le_bytes).as_flattened());
+        self.bytes.extend(checksum);
     }
 }
 

@@ -1,12 +1,13 @@
 //! The file that a backup is kept in. `docs/backup.md` gives its layout.
 //!
 //! `frames` shows damage to anyone. `label` says what the file is, and splits its key among the
-//! escrow holders. `write` seals the contents, and `read` opens a full backup with its increments.
+//! escrow holders. `pack` encodes records, `write` seals them, and `read` opens a full backup with its increments.
 //! `outline` keeps an increment as small as its changes.
 
 mod frames;
 mod label;
 mod outline;
+mod pack;
 mod read;
 mod write;
 
@@ -22,6 +23,7 @@ use kedge_core::{
 };
 pub use label::{Base, Label, Share};
 pub use outline::mean_stretch;
+pub use pack::{Packed, Packer};
 pub use read::{Contents, File};
 use serde::{Deserialize, Serialize};
 pub use write::Writer;

@@ -34,9 +34,20 @@ pub fn mean_stretch(records: u64, base: Option<&Base>) -> u64 {
         .unwrap_or((records / (MAX_TAGS / 2)).max(LEAST_STRETCH))
 }
 
+pub(crate) fn outline_key(secret: &MasterSecret) -> SecretKey {
+    secret.key().subkey("kedge backup outline", &[])
+}
+
+pub(crate) fn key_hash(outline_key: &SecretKey, key: &Key) -> [u8; 32] {
+    let (app, space, name) = key.parts();
+    let mut hasher = blake3::Hasher::new_keyed(outline_key.expose());
+    hasher.update(&app.0).update(&[space as u8]).update(name);
+    *hasher.finalize().as_bytes()
+}
+
 impl Outliner {
     pub fn new(secret: &MasterSecret, id: Nonce, mean_stretch: u64, base: Option<&Base>) -> Self {
-        let key = secret.key().subkey("kedge backup outline", &[]);
+        let key = outline_key(secret);
         let tags = |base: &Base| base.outline.as_chunks().0.iter().copied().collect();
         Self {
             stretch: blake3::Hasher::new(),
@@ -48,12 +59,8 @@ impl Outliner {
         }
     }
 
-    /// If a stretch ends with this key, it returns what [`Self::end_stretch`] does.
-    pub fn add(&mut self, key: &Key) -> Option<bool> {
-        let (app, space, name) = key.parts();
-        let mut hasher = blake3::Hasher::new_keyed(self.key.expose());
-        hasher.update(&app.0).update(&[space as u8]).update(name);
-        let hash = *hasher.finalize().as_bytes();
+    /// Takes the next key's [`key_hash`]. If a stretch ends with it, it returns what [`Self::end_stretch`] does.
+    pub fn add(&mut self, hash: [u8; 32]) -> Option<bool> {
         self.stretch.update(&hash);
         let is_last = u64::from_le_bytes(hash.as_chunks().0[0]).is_multiple_of(self.mean_stretch);
         is_last.then(|| {

@@ -1,13 +1,12 @@
 //! Making a backup's bytes, a few MiB at a time.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
-use bytes::Bytes;
 use kedge_core::{
     crypto::{BadSeal, Cipher, SecretKey},
     derive::MasterSecret,
     ids::Hash,
-    log::{Key, Record},
+    log::Key,
     policy::Policy,
     wire,
 };
@@ -17,6 +16,7 @@ use crate::{
     Base, Item, Label, contents_cipher,
     frames::{CHUNK_BYTES, FrameWriter},
     outline::Outliner,
+    pack::{Packed, Packing, append},
 };
 
 pub struct Writer {
@@ -24,8 +24,9 @@ pub struct Writer {
     cipher: Cipher,
     label: Hash,
     chunks: u64,
-    /// Items, each after its length, that are not yet sealed.
-    plain: Vec<u8>,
+    /// Where the items start that are not yet sealed, in the frame that is open.
+    plain: Option<usize>,
+    ready: VecDeque<Vec<u8>>,
     last_unchanged: Box<str>,
     outliner: Option<Outliner>,
     /// The records of the present stretch, until it is known whether the base has the same keys.
@@ -58,7 +59,8 @@ impl Writer {
             cipher: contents_cipher(secret, &key),
             label: label.hash(),
             chunks: 0,
-            plain: Vec::new(),
+            plain: None,
+            ready: VecDeque::new(),
             last_unchanged: "".into(),
             outliner: (label.mean_stretch > 0)
                 .then(|| Outliner::new(secret, label.id, label.mean_stretch, base)),
@@ -70,35 +72,33 @@ impl Writer {
         Ok(writer)
     }
 
-    /// Records come in the order of their keys, here or as [`Self::add_unchanged`].
-    pub fn add(&mut self, record: Record, values: Vec<Bytes>) {
-        let is_known = self.outline(&record.key);
-        let item = Item::Record(record, values);
+    /// Pages come in the order of their keys.
+    pub fn add(&mut self, page: Packed) {
+        let mut rest = &page.bytes[..];
+        for (hash, packing) in page.records {
+            // Whether the base has just the keys that are held and this one. `None` until the stretch ends.
+            let is_known = (self.outliner.as_mut()).map_or(Some(false), |it| it.add(hash));
+            match packing {
+                Packing::Changed(len) => {
+                    self.add_changed(rest.split_off(..len).expect("it has each item"));
+                }
+                Packing::Unchanged(key) => self.held.push(Held::Unchanged(key)),
+            }
+            // Beside so many values, the names are little.
+            if let Some(is_known) = is_known.or((self.held_bytes > CHUNK_BYTES).then_some(false)) {
+                self.release(is_known);
+            }
+        }
+    }
+
+    fn add_changed(&mut self, item: &[u8]) {
         if self.held.is_empty() {
             self.end_run();
-            self.push(&item);
+            self.write(item);
         } else {
-            let bytes = append(&item, Vec::new());
-            self.held_bytes += bytes.len();
-            self.held.push(Held::Changed(bytes));
+            self.held_bytes += item.len();
+            self.held.push(Held::Changed(item.into()));
         }
-        // Beside so many values, the names are little.
-        if let Some(is_known) = is_known.or((self.held_bytes > CHUNK_BYTES).then_some(false)) {
-            self.release(is_known);
-        }
-    }
-
-    pub fn add_unchanged(&mut self, key: Key) {
-        let is_known = self.outline(&key);
-        self.held.push(Held::Unchanged(key));
-        if let Some(is_known) = is_known {
-            self.release(is_known);
-        }
-    }
-
-    /// Whether the base has just the keys that are held and this one. `None` until the stretch ends.
-    fn outline(&mut self, key: &Key) -> Option<bool> {
-        (self.outliner.as_mut()).map_or(Some(false), |it| it.add(key))
     }
 
     fn release(&mut self, is_known: bool) {
@@ -113,7 +113,7 @@ impl Writer {
                 }
                 (Held::Changed(bytes), _) => {
                     self.end_run();
-                    self.plain.extend(bytes);
+                    self.write(&bytes);
                 }
             }
         }
@@ -139,10 +139,7 @@ impl Writer {
 
     /// The file's next bytes, if a frame's worth has been added.
     pub fn take(&mut self) -> Option<Vec<u8>> {
-        (self.plain.len() >= CHUNK_BYTES).then(|| {
-            self.seal_chunk();
-            std::mem::take(&mut self.frames.bytes)
-        })
+        self.ready.pop_front()
     }
 
     /// The rest of the file.
@@ -151,35 +148,39 @@ impl Writer {
         self.release(is_known);
         self.end_run();
         self.push(&Item::End);
-        while !self.plain.is_empty() {
-            self.seal_chunk();
-        }
+        self.seal_chunk();
         if let Some(outliner) = &self.outliner {
             self.frames.add(outliner.outline());
         }
         self.frames.add(&[]);
-        self.frames.bytes
+        self.ready.push_back(self.frames.bytes);
+        self.ready.make_contiguous().concat()
     }
 
     fn push(&mut self, item: &Item) {
-        self.plain = append(item, std::mem::take(&mut self.plain));
+        self.write(&append(item, Vec::new()));
+    }
+
+    /// Items are sealed where they lie in their frame.
+    fn write(&mut self, mut items: &[u8]) {
+        while !items.is_empty() {
+            let start = *(self.plain).get_or_insert_with(|| self.frames.open(CHUNK_BYTES));
+            let room = start + CHUNK_BYTES - self.frames.bytes.len();
+            let part;
+            (part, items) = items.split_at(room.min(items.len()));
+            self.frames.bytes.extend_from_slice(part);
+            if part.len() == room {
+                self.seal_chunk();
+            }
+        }
     }
 
     fn seal_chunk(&mut self) {
-        let rest = self.plain.split_off(self.plain.len().min(CHUNK_BYTES));
-        (self.cipher).seal(self.chunks, &self.label.0, &mut self.plain, 0);
-        self.chunks += 1;
-        self.frames.add(&self.plain);
-        self.plain.clear();
-        self.plain.extend_from_slice(&rest);
+        if let Some(start) = self.plain.take() {
+            (self.cipher).seal(self.chunks, &self.label.0, &mut self.frames.bytes, start);
+            self.chunks += 1;
+            self.frames.close(start);
+            self.ready.push_back(std::mem::take(&mut self.frames.bytes));
+        }
     }
-}
-
-fn append(item: &Item, mut bytes: Vec<u8>) -> Vec<u8> {
-    let start = bytes.len();
-    bytes.extend([0; 4]);
-    bytes = wire::encode_onto(item, bytes);
-    let len = u32::try_from(bytes.len() - start - 4).expect("an item is below 4 GiB");
-    bytes[start..][..4].copy_from_slice(&len.to_le_bytes());
-    bytes
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use kedge_backup::{Base, Contents, Error, File, Label, Saved, Share, Writer};
+use kedge_backup::{Base, Contents, Error, File, Label, Packer, Saved, Share, Writer};
 use kedge_core::{
     crypto::{SecretKey, SigningKey, UnsealKey},
     custody::Escrow,
@@ -73,11 +73,8 @@ fn write_after(
     let policy = Policy::first(&TrustRoot::empty(Default::default()));
     let mut writer = Writer::new(label, base, secret, Arc::new(policy), &mut rand::rng()).unwrap();
     let mut bytes = Vec::new();
-    for (record, values) in records.iter().cloned() {
-        match record.version > since {
-            true => writer.add(record, values),
-            false => writer.add_unchanged(record.key),
-        }
+    for page in records.chunks(7) {
+        writer.add(Packer::new(secret, Some(since)).pack(page.into()));
         bytes.extend(writer.take().into_iter().flatten());
     }
     [bytes, writer.finish()].concat()

@@ -54,7 +54,7 @@ pub use past::{PastBlocks, Run};
 pub use queries::{Wanted, json::is_object};
 pub use reader::{Page, Reader};
 pub use sealed::{Sealed, draft_sealed, find_sealed, write_sealed};
-pub use snapshot::Snapshot;
+pub use snapshot::{Pages, Snapshot};
 pub use store::Store;
 pub use tuning::Tuning;
 

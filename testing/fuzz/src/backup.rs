@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use kedge_backup::{Contents, File, Label, Writer};
+use kedge_backup::{Contents, File, Label, Packer, Writer};
 use kedge_core::{
     crypto::{SecretKey, SigningKey, UnsealKey},
     custody::Escrow,
@@ -56,6 +56,6 @@ pub fn backup_seeds() -> Vec<Vec<u8>> {
     };
     let policy = Arc::new(Policy::first(&KEYS.trust));
     let mut writer = Writer::new(&label, None, &secret, policy, &mut rng()).unwrap();
-    writer.add(record(), Vec::new());
+    writer.add(Packer::new(&secret, None).pack(vec![(record(), Vec::new())]));
     vec![writer.finish()]
 }

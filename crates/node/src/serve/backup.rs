@@ -1,27 +1,29 @@
 //! A backup of this node's state, which leaves the process only sealed to the escrow holders.
 
-use kedge_backup::{Base, Label, Writer};
+use std::thread;
+
+use kedge_backup::{Base, Label, Packed, Packer, Writer};
 use kedge_core::{
     branches::Mark,
     ids::Nonce,
     policy::{PolicyChange, Standing, Subject},
     trust::TrustRoot,
 };
-use kedge_store::Snapshot;
+use kedge_store::Pages;
 use rand::CryptoRng;
 
 use crate::Gate;
 
 /// Enough to be worth the threads that read from a cold disk.
-const PAGE_BYTES: usize = 8 << 20;
+const PAGE_BYTES: usize = 2 << 20;
+/// They keep the one thread busy that seals. Clients keep at least half of the cores.
+const MAX_READERS: usize = 4;
 
 /// The file's bytes, a few MiB at a time. It waits for the disk.
 pub struct Backup {
-    snapshot: Snapshot,
+    pages: Pages<Packed>,
     /// `None` once the file has ended, or failed.
     writer: Option<Writer>,
-    /// Records up to this version are in the base.
-    since: u64,
 }
 
 impl Gate {
@@ -80,10 +82,13 @@ impl Gate {
             lost_values: snapshot.leave_out_lost(),
         };
         let writer = Writer::new(&label, base.as_ref(), secret, policy, rng);
+        let since = base.map(|it| it.version);
+        let packer = Packer::new(secret, since);
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let shape = ((cores / 2).clamp(1, MAX_READERS), PAGE_BYTES);
         Ok(Some(Backup {
             writer: Some(writer.map_err(|_| "one of the escrow's keys is not valid")?),
-            since: base.map_or(0, |it| it.version),
-            snapshot,
+            pages: snapshot.pages(since.unwrap_or(0), shape, move |page| packer.pack(page)),
         }))
     }
 }
@@ -98,16 +103,10 @@ impl Iterator for Backup {
                 self.writer = Some(writer);
                 return Some(Ok(bytes));
             }
-            let page = match self.snapshot.next_page(self.since, PAGE_BYTES) {
-                Ok(Some(page)) => page,
+            match self.pages.next_page() {
+                Ok(Some(page)) => writer.add(page),
                 Ok(None) => return Some(Ok(writer.finish())),
                 Err(error) => return Some(Err(error.to_string())),
-            };
-            for (record, values) in page {
-                match record.version > self.since {
-                    true => writer.add(record, values),
-                    false => writer.add_unchanged(record.key),
-                }
             }
         }
     }

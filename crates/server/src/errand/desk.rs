@@ -22,11 +22,13 @@ use parking_lot::Mutex;
 
 use super::{Errand, NOT_SERVING, PATIENCE, Reply, Request};
 
-/// Each may keep a core busy.
+/// Each may keep a few cores busy.
 const MAX_ERRANDS: usize = 2;
 /// A serving node hears of a new block or epoch well within this.
 const CATCH_UP: Duration = Duration::from_secs(3);
 const CATCH_UP_CHECK: Duration = Duration::from_millis(20);
+/// So that one is written down, and one on its way, while the next is made.
+const PIECES_IN_FLIGHT: usize = 2;
 const PIECE_BYTES: usize = 256 << 10;
 
 type Answer = Box<dyn Iterator<Item = Result<Vec<u8>, String>>>;
@@ -70,7 +72,8 @@ impl Desk {
         if let Err(why) = self.allow(&key, &errand) {
             return self.send(from, &Err(why));
         }
-        let (wanted, wishes) = mpsc::sync_channel(1);
+        let (wanted, wishes) = mpsc::sync_channel(PIECES_IN_FLIGHT);
+        (1..PIECES_IN_FLIGHT).for_each(|_| _ = wanted.try_send(()));
         let mut running = self.running.lock();
         if running.len() >= MAX_ERRANDS || running.contains_key(&from) {
             return self.send(from, &Err("it is busy with two other such jobs".into()));
@@ -78,6 +81,7 @@ impl Desk {
         running.insert(from, wanted);
         let desk = self.clone();
         thread::spawn(move || {
+            kedge_front::yield_to_links();
             let ending = desk.run(from, (&key, epoch, &errand), &wishes);
             desk.running.lock().remove(&from);
             desk.send(from, &ending.map(|()| None));

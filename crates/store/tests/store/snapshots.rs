@@ -1,11 +1,17 @@
 //! Reading one block's whole state while others are applied, and loading it into another store.
 
-use kedge_store::{ReadError, Snapshot};
+use bytes::Bytes;
+use kedge_core::log::Record;
+use kedge_store::{Pages, ReadError, Snapshot};
 
 use kedge_testkit::store::{Node, Truth, Write, digest_key, history, puts};
 
 fn snapshot(node: &Node) -> Snapshot {
     node.store.reader().snapshot(digest_key()).unwrap()
+}
+
+fn pages(snapshot: Snapshot, threads: usize) -> Pages<Vec<(Record, Vec<Bytes>)>> {
+    snapshot.pages(0, (threads, 0), |page| page)
 }
 
 #[test]
@@ -14,8 +20,10 @@ fn a_snapshot_keeps_its_height_through_writes_deletes_and_compaction() {
     let (mut node, mut copy, then) = (Node::with(1, &truth), Node::new(2), truth.clone());
     // So that compaction does not wait.
     node.disk.set_size(4 * node.disk.used_bytes());
-    let (mut snapshot, mut found, mut round) = (snapshot(&node), Vec::new(), 0);
-    while let Some(page) = snapshot.next_page(0, 0).unwrap() {
+    let (snapshot, mut found, mut round) = (snapshot(&node), Vec::new(), 0);
+    assert_eq!(snapshot.header, then.header);
+    let mut pages = pages(snapshot, 1);
+    while let Some(page) = pages.next_page().unwrap() {
         copy.store.load(&page).unwrap();
         found.extend(page.into_iter().map(|(record, _)| record));
         round += 1;
@@ -25,7 +33,6 @@ fn a_snapshot_keeps_its_height_through_writes_deletes_and_compaction() {
         node.settle();
     }
     assert!(round > 4 && node.store.stats().compacted_bytes > 0);
-    assert_eq!(snapshot.header, then.header);
     assert!(found.iter().eq(then.state.values()));
 
     let store = std::mem::replace(&mut copy.store, Node::new(3).store);
@@ -33,8 +40,9 @@ fn a_snapshot_keeps_its_height_through_writes_deletes_and_compaction() {
     copy.crash();
     assert!(copy.store.is_whole() && *copy.store.applied() == header);
     assert_eq!(header.digest, then.header.digest);
-    let read = |snapshot: &mut Snapshot| snapshot.next_page(0, 0).unwrap();
-    let (mut loaded, mut original) = (self::snapshot(&copy), self::snapshot(&Node::with(4, &then)));
+    let read = |pages: &mut Pages<_>| pages.next_page().unwrap();
+    let mut loaded = self::pages(self::snapshot(&copy), 4);
+    let mut original = self::pages(self::snapshot(&Node::with(4, &then)), 1);
     while let Some(page) = read(&mut original) {
         assert_eq!(read(&mut loaded), Some(page));
     }
@@ -44,14 +52,13 @@ fn a_snapshot_keeps_its_height_through_writes_deletes_and_compaction() {
 fn a_snapshot_fails_if_a_copy_changes_the_state_under_it() {
     let mut truth: Truth = history(2000, 1);
     let mut node = Node::with(1, &truth);
-    let mut snapshot = snapshot(&node);
-    snapshot.next_page(0, 0).unwrap();
+    let mut pages = pages(snapshot(&node), 1);
+    pages.next_page().unwrap();
     truth.block(&puts(0..2000));
     truth.block(&[]);
     node.store.begin_copy(&truth.header);
     node.copy_from(&Node::with(2, &truth));
-    let ending =
-        std::iter::repeat_with(|| snapshot.next_page(0, 0)).find(|it| !matches!(it, Ok(Some(_))));
+    let ending = std::iter::repeat_with(|| pages.next_page()).find(|it| !matches!(it, Ok(Some(_))));
     assert_eq!(ending, Some(Err(ReadError::Incomplete)));
 }
 
@@ -66,7 +73,7 @@ fn a_value_that_is_written_off_comes_as_destroyed_if_that_is_asked_for() {
         if leaves_out {
             snapshot.leave_out_lost();
         }
-        snapshot.next_page(0, 0)
+        pages(snapshot, 1).next_page()
     };
     assert_eq!(page(&node, true), Err(ReadError::Damaged));
     node.store.write_off(&node.store.inquest());

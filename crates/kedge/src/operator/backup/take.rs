@@ -117,7 +117,14 @@ fn fetch(
             height: members.height,
             base: base.clone(),
         };
-        let write = |piece: &[u8]| Ok(draft.write_all(piece)?);
+        let write = |piece: &[u8]| {
+            let start = draft.stream_position()?;
+            draft.write_all(piece)?;
+            // Linux then starts to write it out, so the sync at the end has little left to do.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::fs::fadvise(&draft, start, None, rustix::fs::Advice::DontNeed);
+            Ok(())
+        };
         let outcome = registry.errand(operator, (members, member), errand, write)?;
         Ok(outcome.map(|()| draft))
     })
