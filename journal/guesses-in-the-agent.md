@@ -43,3 +43,7 @@ Batches of 1,000 in a row ask for 230,000, and must stall. But the check began o
 ## The test
 `python/tests/test_round_trips.py` counts the checks and writes that clients waited for, from the nodes' metrics. It takes the fewest of several tries, since renewals fall between.
 It also showed that Kubernetes' `Encrypt` reads first, on purpose, and that a rotation does, for the key's kind.
+
+## An answer that needs no write
+A repeated put or delete, or a restore of a live secret, only reads. What it reads may be another caller's write that [no witness has yet](bugs/what-a-tester-found-in-witnesses.md).
+So such a call now sends a write that is sure to be refused, whose answer waits for them.

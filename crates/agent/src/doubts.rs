@@ -37,6 +37,28 @@ pub(crate) enum Subject {
 }
 
 impl Subject {
+    /// Returns once all that was read before is as safe as an acknowledged write.
+    ///
+    /// † A read can show another caller's write that no witness has. A write's answer waits for them, also if it is a refusal.
+    pub async fn vouch_for_reads(&self, client: &Client) -> Result<(), Error> {
+        match client.write(self.new_futile_write()).await {
+            Err(it) if it.code == Code::VersionMismatch => Ok(()),
+            Err(it) if it.code == Code::OutcomeUnknown => {
+                let why = format!(
+                    "what was there already may not be saved yet: {}",
+                    it.message
+                );
+                Err(Error::new(Code::OutcomeUnknown, why))
+            }
+            other => other.map(drop),
+        }
+    }
+
+    /// It differs each time, or a refusal for the time's sake would be the answer to every later try.
+    fn new_futile_write(&self) -> Write {
+        self.futile_write(rand::random::<u64>() | 1 << 63)
+    }
+
     /// One that is refused, since it needs a version that nothing has.
     pub fn futile_write(&self, no_version: u64) -> Write {
         let revise =
@@ -178,9 +200,10 @@ fn is_overtaken(error: &Error) -> bool {
 
 /// Afterwards the write with this nonce has applied, or never will.
 async fn settle(client: &Client, subject: &Subject, nonce: &SharedNonce) -> Result<(), Error> {
-    // It differs each time, or a refusal for the time's sake would be the answer to every later try.
-    let write = subject.futile_write(rand::random::<u64>() | 1 << 63);
-    match client.write_under(write, Some(nonce.clone())).await {
+    match client
+        .write_under(subject.new_futile_write(), Some(nonce.clone()))
+        .await
+    {
         Err(it) if matches!(it.code, Code::VersionMismatch | Code::IdempotencyKeyReused) => Ok(()),
         Err(it) if it.code == Code::OutcomeUnknown => {
             let why =

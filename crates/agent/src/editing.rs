@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use kedge_client::{Action, Code, Condition, Error, History, Write, Written};
 
-use crate::backend::{Backend, Turn};
+use crate::{
+    backend::{Backend, Turn},
+    doubts::Subject,
+};
 
 /// A patch starts over this often when another write comes between its read and its write.
 pub(crate) const PATCH_ATTEMPTS: usize = 16;
@@ -20,7 +23,7 @@ pub(crate) fn contended() -> Error {
     Error::new(Code::Overloaded, why)
 }
 
-/// `decide` turns what `read` found into an answer, and perhaps a write. That must fail with
+/// `decide` turns what `read` found into an answer, and a write, which only a secret's edit may do without. That must fail with
 /// [`Code::VersionMismatch`] if what it rests on has changed.
 pub(crate) async fn edit<T, E: From<Error>, F>(
     backend: &Backend,
@@ -74,6 +77,11 @@ where
     for attempt in 1..=PATCH_ATTEMPTS {
         let (action, answer) = decide(turn.share(read().await)?)?;
         let Some(action) = action else {
+            turn.share(
+                Subject::Secret(name.into())
+                    .vouch_for_reads(&backend.client)
+                    .await,
+            )?;
             return Ok((answer, None));
         };
         let write = Write {

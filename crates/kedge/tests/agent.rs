@@ -342,3 +342,48 @@ fn vaults_metadata_shows_how_few_versions_a_secret_keeps() {
     vault(&agent, "config", json!({"max_versions": 5}));
     assert_eq!(shown(), 5);
 }
+
+#[test]
+fn a_call_that_finds_nothing_to_do_still_waits_for_the_witnesses() {
+    let mut cluster = Cluster::with(&["--nodes", "3", "--witnesses", "3"]);
+    let (_running, agent) = agent(&cluster, &[]);
+    let transit = |method, path: &str, body: &str| {
+        let path = format!("/v1/transit/keys/{path}");
+        agent.request(method, &path, &[], body.as_bytes()).status
+    };
+    assert_eq!(transit("POST", "doomed", "{}"), 200);
+    assert_eq!(
+        transit("POST", "doomed/config", r#"{"deletion_allowed": true}"#),
+        200
+    );
+    let off = cluster.manifest.witnesses[..2].to_vec();
+    off.iter().for_each(|it| cluster.kill(it));
+    std::thread::scope(|scope| {
+        for line in ["keys create new", "keys destroy doomed"] {
+            let mut command = cluster.kedge("demo");
+            scope.spawn(move || assert_ne!(command.args(line.split(' ')).run().code, Some(0)));
+        }
+        assert_ne!(cluster.curl("demo", 0).put("new", "value").status, 200);
+    });
+    let restore = || {
+        let target = ["X-Amz-Target: secretsmanager.RestoreSecret"];
+        agent
+            .request("POST", "/", &target, br#"{"SecretId": "new"}"#)
+            .status
+    };
+    let statuses = || {
+        std::thread::scope(|scope| {
+            [
+                scope.spawn(restore),
+                scope.spawn(|| transit("POST", "new", r#"{"type": "hmac"}"#)),
+                scope.spawn(|| transit("DELETE", "doomed", "")),
+            ]
+            .map(|it| it.join().unwrap())
+        })
+    };
+    assert_eq!(agent.get("new").ok(), "value");
+    let unwitnessed = statuses();
+    assert!(unwitnessed.iter().all(|it| *it >= 500), "{unwitnessed:?}");
+    off.iter().for_each(|it| cluster.restart(it));
+    wait_until("the witnesses", || statuses() == [200, 200, 204]);
+}

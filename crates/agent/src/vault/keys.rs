@@ -12,7 +12,7 @@ use kedge_vault::{
     },
 };
 
-use crate::backend::Backend;
+use crate::{backend::Backend, doubts::Subject};
 
 /// One mount's. Each function here but `restore` takes a key's whole name, with that folder.
 #[derive(Clone, Copy)]
@@ -101,7 +101,11 @@ async fn for_hmacs(keys: Keys<'_>, name: &str) -> Answer {
         Err(error) if error.code == Code::NotFound => Err(unsupported(
             "the type hmac; make an aes256-gcm96 key, which also makes HMACs",
         )),
-        info => show(&name[keys.folder.len()..], info?),
+        info => {
+            let info = info?;
+            (Subject::Key(name.into()).vouch_for_reads(keys.client)).await?;
+            show(&name[keys.folder.len()..], info)
+        }
     }
 }
 
@@ -192,6 +196,8 @@ async fn delete(keys: Keys<'_>, name: &str) -> Answer {
             .backend
             .change_key(name, KeyChange::Destroy(DEFAULT_WAIT_SECONDS));
         destroy.await.map_err(refused)?;
+    } else {
+        (Subject::Key(name.into()).vouch_for_reads(keys.client)).await?;
     }
     Ok(answer::done())
 }
