@@ -27,8 +27,6 @@ const MAX_ERRANDS: usize = 2;
 /// A serving node hears of a new block or epoch well within this.
 const CATCH_UP: Duration = Duration::from_secs(3);
 const CATCH_UP_CHECK: Duration = Duration::from_millis(20);
-/// So that one is written down, and one on its way, while the next is made.
-const PIECES_IN_FLIGHT: usize = 2;
 const PIECE_BYTES: usize = 256 << 10;
 
 type Answer = Box<dyn Iterator<Item = Result<Vec<u8>, String>>>;
@@ -72,8 +70,8 @@ impl Desk {
         if let Err(why) = self.allow(&key, &errand) {
             return self.send(from, &Err(why));
         }
-        let (wanted, wishes) = mpsc::sync_channel(PIECES_IN_FLIGHT);
-        (1..PIECES_IN_FLIGHT).for_each(|_| _ = wanted.try_send(()));
+        // Only one piece may be on its way, since an admin's link drops what is sent behind a long message.
+        let (wanted, wishes) = mpsc::sync_channel(1);
         let mut running = self.running.lock();
         if running.len() >= MAX_ERRANDS || running.contains_key(&from) {
             return self.send(from, &Err("it is busy with two other such jobs".into()));
