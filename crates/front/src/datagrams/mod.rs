@@ -383,7 +383,8 @@ async fn answer(
     if has_sent || is_first || answers.out.len() > hints {
         send(&mut answers);
     }
-    if let Some(beat) = beats.of(&answers, &client.lane) {
+    // A new client has had its beat at the door, and its requests wait for this lease.
+    if let Some(beat) = beats.of(&answers, &client.lane).filter(|_| !is_first) {
         beat.next().await;
     }
     while let Some(done) = answers.pending.next().await {

@@ -2,11 +2,13 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use kedge_core::error::Code;
-use kedge_core::frames::datagram::{self, DATAGRAM_BYTES, EXPORTER_LABEL, Message, Session, Side};
+use kedge_core::frames::datagram::{
+    self, DATAGRAM_BYTES, EXPORTER_LABEL, Message, Session, Side, opening::Knock,
+};
 use kedge_core::frames::{self, Reply, ReplyFrame, Request, RequestFrame, Which};
 use kedge_core::hello::{Hello, Need};
 use kedge_lab::caller::Protocol;
@@ -217,6 +219,41 @@ fn a_modest_app_is_heard_through_a_flood() -> Result<()> {
     })?;
     println!("{heard} of 20 are heard, while {ignored}% of all else is ignored");
     assert!(heard == 20 && ignored > 0);
+    Ok(())
+}
+
+#[test]
+#[ignore = "needs three cores to spare, with which to send more than the node can read"]
+fn a_flood_of_forged_hellos_has_no_session_ignored() -> Result<()> {
+    let (mut cluster, mut raw) = start()?;
+    let (own, junk, to) = (socket(1)?, socket(2)?, raw.node);
+    raw.prove(&own)?;
+    own.set_read_timeout(Some(Duration::from_secs(2)))?;
+    let node = cluster.nodes()[0];
+    cluster[node].slow(4);
+    let end = Instant::now() + Duration::from_secs(10);
+    let flood = || {
+        let mut knock = Knock::new(0);
+        assert!(knock.load(vec![0]));
+        let mut hello = knock.datagrams();
+        while Instant::now() < end {
+            hello[..8].copy_from_slice(&rand::random::<[u8; 8]>());
+            let _ = junk.send_to(&hello, to);
+        }
+    };
+    let (mut ignored, mut heard, mut asked) = (0, 0, 0);
+    std::thread::scope(|scope| {
+        (0..3).for_each(|_| _ = scope.spawn(flood));
+        std::thread::sleep(Duration::from_secs(4));
+        while Instant::now() < end {
+            heard += u64::from(raw.ask(&own, READ).is_ok() && raw.expect(&own, is_secret).is_ok());
+            ignored += total(&cluster, "kedge_sessions_ignored_percent").unwrap();
+            asked += 1;
+        }
+    });
+    let ignored = ignored / asked;
+    println!("{heard} of {asked} reads are answered, while {ignored}% of sessions are ignored");
+    assert!(heard * 100 >= asked * 98 && ignored < 3);
     Ok(())
 }
 
