@@ -162,6 +162,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [One address for Vault's clients](one-address-for-vaults-clients.md)
 - [What a platform still lacks](what-a-platform-still-lacks.md)
 - [Letting one more service in](letting-one-more-service-in.md)
+- [A trail that outlasts an autoscaler](a-trail-that-outlasts-an-autoscaler.md)
 - [Kubernetes' KMS provider](kubernetes-kms.md)
 
 ## Using and running it

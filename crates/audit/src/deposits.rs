@@ -5,7 +5,12 @@ use std::{
     path::Path,
 };
 
-use kedge_core::{crypto::Signed, deposit::Deposit, ids::Hash, wire};
+use kedge_core::{
+    crypto::Signed,
+    deposit::Deposit,
+    ids::{Hash, NodeId},
+    wire,
+};
 use kedge_folder::Folder;
 use parking_lot::Mutex;
 
@@ -23,9 +28,21 @@ pub fn name_of(deposit: &Signed<Deposit>) -> String {
     format!("{}-{hash}{SUFFIX}", deposit.unverified().terms.node)
 }
 
+/// `None` unless it is a name that [`name_of`] gives.
+pub fn node_of(name: &str) -> Option<NodeId> {
+    let (node, hash) = name.strip_suffix(SUFFIX)?.split_once('-')?;
+    hash.parse::<Hash>().ok().and(node.parse().ok())
+}
+
 /// Those that are undamaged, and so no other file under such a name. Their signatures are yet to be checked.
 pub fn list(folder: &Folder) -> io::Result<Vec<Signed<Deposit>>> {
-    let names = folder.names()?.into_iter().filter(|it| is_name(it));
+    list_of(folder, None)
+}
+
+/// The same, perhaps of only one node.
+pub fn list_of(folder: &Folder, only: Option<NodeId>) -> io::Result<Vec<Signed<Deposit>>> {
+    let is_wanted = |it: &String| node_of(it).is_some_and(|node| only.is_none_or(|it| it == node));
+    let names = folder.names()?.into_iter().filter(is_wanted);
     Ok(names.filter_map(|name| read(folder, &name)).collect())
 }
 
@@ -52,7 +69,7 @@ pub fn spool(folder: &Path, bytes: &[u8]) -> io::Result<()> {
     std::fs::write(folder.join(name_of(&deposit)), bytes)
 }
 
-fn read(folder: &Folder, name: &str) -> Option<Signed<Deposit>> {
+pub fn read(folder: &Folder, name: &str) -> Option<Signed<Deposit>> {
     let deposit = wire::decode(&folder.read(name, MAX_BYTES).ok()?).ok();
     deposit.filter(|it| name_of(it) == name)
 }

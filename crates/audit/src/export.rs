@@ -7,11 +7,17 @@ use std::{
     path::Path,
 };
 
-use kedge_core::{audit::AuditHead, crypto::Signed, deposit::Deposit, ids::Nonce, wire};
+use kedge_core::{
+    audit::AuditHead,
+    crypto::Signed,
+    deposit::Deposit,
+    ids::{NodeId, Nonce},
+    wire,
+};
 use kedge_folder::{Folder, Subfolder, if_found};
 use serde::{Deserialize, Serialize};
 
-use crate::{deposits, files::Name, past::Needless, pieces::Pieces};
+use crate::{deposits, files::Name, handed::Handed, past::Needless, pieces::Pieces};
 
 const PIECE_BYTES: u64 = 4 << 20;
 /// A node takes 128 KiB from an admin, and a chain takes up to 84 bytes.
@@ -42,6 +48,7 @@ impl Seen {
 /// The node's side. Each item is a file's name and its next bytes.
 pub struct Unseen {
     seen: Seen,
+    only: Option<NodeId>,
     /// These bytes leave the node unchecked, so they must come from its own files.
     folder: Option<Folder>,
     files: std::vec::IntoIter<Name>,
@@ -55,10 +62,20 @@ pub struct Unseen {
 
 impl Unseen {
     pub fn new(folder: &Subfolder, seen: Seen) -> io::Result<Self> {
+        Self::among(folder, None, seen)
+    }
+
+    /// Of the copy that another node has handed over.
+    pub fn of_copy(handed: &Handed, node: NodeId, seen: Seen) -> io::Result<Self> {
+        Self::among(&handed.folder, Some(node), seen)
+    }
+
+    fn among(folder: &Subfolder, only: Option<NodeId>, seen: Seen) -> io::Result<Self> {
         let folder = if_found(folder.open())?;
         let mut unseen = Self {
             seen,
-            deposits: folder.as_ref().map_or(Ok(Vec::new()), deposits::list)?,
+            only,
+            deposits: (folder.as_ref()).map_or(Ok(Vec::new()), |it| deposits::list_of(it, only))?,
             folder,
             files: Default::default(),
             current: None,
@@ -77,6 +94,7 @@ impl Unseen {
         let names = self.folder.as_ref().map(Folder::names).transpose()?;
         let names = names.iter().flatten();
         let mut files = Vec::from_iter(names.filter_map(|it| Name::parse(it.as_ref())));
+        files.retain(|it| self.only.is_none_or(|node| node == it.node));
         files.sort();
         let is_passed = |name: &Name, next: Option<&Name>| {
             let read = (self.seen.chains.get(&name.chain)).map_or(0, |head| head.batches);
@@ -207,7 +225,7 @@ pub fn spool(folder: &Path, piece: &[u8]) -> io::Result<Option<Name>> {
 
 #[cfg(test)]
 mod tests {
-    use kedge_core::{audit::AuditKey, crypto::SecretKey, ids::NodeId};
+    use kedge_core::{audit::AuditKey, crypto::SecretKey};
 
     use super::*;
     use crate::{

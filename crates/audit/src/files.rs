@@ -3,7 +3,7 @@
 use std::{
     fmt,
     fs::{File, Metadata},
-    io,
+    io::{self, Read as _},
     ops::Range,
     path::Path,
 };
@@ -19,7 +19,7 @@ use kedge_folder::{Folder, if_found};
 use crate::{
     Record,
     batch::{Header, PREFIX_BYTES},
-    pieces::Pieces,
+    pieces::{HEADER_BYTES, Pieces, length_of},
     reach::Reach,
 };
 
@@ -84,6 +84,15 @@ impl Name {
 
     pub(crate) fn open_in(&self, folder: &Folder) -> io::Result<File> {
         folder.file(&self.to_string())
+    }
+
+    /// The file's first bytes, if they begin a batch of this chain.
+    pub(crate) fn start_of(&self, file: &File) -> io::Result<Option<Vec<u8>>> {
+        let mut start = Vec::new();
+        file.take(HEADER_BYTES as u64).read_to_end(&mut start)?;
+        let is_own =
+            Header::of(&start).is_some_and(|it| (it.node, it.chain) == (self.node, self.chain));
+        Ok((is_own && length_of(&start).is_some()).then_some(start))
     }
 
     pub(crate) fn parse(path: &Path) -> Option<Self> {

@@ -6,14 +6,17 @@
 //! `verify` reads it all back against the registry's heads, and `writes` says if a write has no record.
 //! `export` takes what a reader lacks off the node, but for the `past` that it does not want.
 //! The `deposits` beside the batches open them if the registry forgets their key.
+//! A node whose disk may go with it has an `outbox`, and other nodes keep what they are `handed` from that.
 
 mod batch;
 mod blocks;
 mod deposits;
 mod export;
 mod files;
+mod handed;
 mod kept;
 mod log;
+mod outbox;
 mod owner;
 mod past;
 mod pieces;
@@ -28,8 +31,10 @@ mod writes;
 pub use batch::Sealer;
 pub use export::{Seen, Unseen, spool};
 pub use files::Name;
+pub use handed::{HANDED_BYTES, HANDED_FOLDER, Handed};
 pub use kedge_folder::Subfolder;
 pub use log::Log;
+pub use outbox::{Delivery, FIRST_PIECE_BYTES, Outbox};
 pub use owner::Owner;
 pub use past::Past;
 pub use record::{Event, Record};

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// More than a batch's length and header take.
-const HEADER_BYTES: usize = 256;
+pub const HEADER_BYTES: usize = 256;
 const READ_BYTES: usize = 64 << 10;
 
 pub struct Pieces {
@@ -88,11 +88,8 @@ impl Pieces {
         Ok(self.buffer.len() - self.at)
     }
 
-    /// With its prefix. No text begins with so small a length.
     fn length_at(&self, place: usize) -> Option<usize> {
-        let length = u32::from_le_bytes(*self.buffer.get(self.at + place..)?.first_chunk()?);
-        let is_possible = (1..2 * log::CAPACITY).contains(&(length as usize));
-        is_possible.then(|| PREFIX_BYTES + length as usize)
+        length_of(self.buffer.get(self.at + place..)?)
     }
 
     fn header_at(&self, place: usize) -> Option<Header> {
@@ -101,6 +98,13 @@ impl Pieces {
         let header = bytes[PREFIX_BYTES..].starts_with(&self.mark);
         (header.then(|| Header::of(bytes))?).filter(|it| (it.node, it.chain) == self.of)
     }
+}
+
+/// Of the batch that these bytes begin, with its prefix. No text begins with so small a length.
+pub fn length_of(bytes: &[u8]) -> Option<usize> {
+    let length = u32::from_le_bytes(*bytes.first_chunk()?);
+    let is_possible = (1..2 * log::CAPACITY).contains(&(length as usize));
+    is_possible.then(|| PREFIX_BYTES + length as usize)
 }
 
 impl Iterator for Pieces {

@@ -330,6 +330,17 @@ impl<T: Statement> Endorsed<T> {
         (self.signatures).retain(|key, it| admins.has_signed(&cluster, statement, (key, it)));
     }
 
+    /// Those of the last set that it names, whose signatures are good.
+    pub fn signers(&self, root: &TrustRoot) -> Vec<PublicKey> {
+        let admins = (self.successions.last()).map_or(&root.admins, |it| &it.admins);
+        let is_good = |it: &_| admins.has_signed(&root.cluster(), &self.statement, *it);
+        self.signatures
+            .iter()
+            .filter(is_good)
+            .map(|it| *it.0)
+            .collect()
+    }
+
     /// Returns the admin set that endorsed it. Only the registry knows if that set is still current.
     pub fn verify<'a>(&'a self, root: &'a TrustRoot) -> Result<&'a AdminSet, NotEndorsed> {
         let admins = root.admins_after(&self.successions)?;

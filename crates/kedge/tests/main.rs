@@ -2,6 +2,7 @@
 
 mod admin;
 mod agent;
+mod autoscaled;
 mod backup;
 mod batches;
 mod beacon;

@@ -53,6 +53,9 @@ fn a_node_that_has_left_fails_no_export_of_a_later_span() {
         cluster.status()["margin"]["slots"] == 3
     });
 
+    for steward in &cluster.manifest.nodes {
+        _ = fs::remove_dir_all(steward.data.join("audit-of-others"));
+    }
     let export = wait_for("a verdict", || {
         Some(cluster.admin(&["audit", "export", "--since", "0s"]))
             .filter(|it| it.code == Some(0) || says_cut_off(it))

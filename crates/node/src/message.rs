@@ -155,6 +155,8 @@ pub enum Message {
         id: u64,
         loan: Box<Loan>,
     },
+    /// From format 7. It is for the audit trail's threads, and never reaches the protocol.
+    Trail(kedge_core::audit::Handover),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

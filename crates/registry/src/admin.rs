@@ -13,6 +13,7 @@ mod rosters;
 mod settings;
 mod status;
 #[deny(clippy::wildcard_enum_match_arm)]
+mod tenures;
 mod terms;
 
 use std::{collections::BTreeSet, fmt};
@@ -45,6 +46,7 @@ pub use status::{
     AuthorityStatus, Margin, NodeStatus, Outsider, Removal, ReplicaProcess, ReplicaStatus, Status,
     WitnessReport, WitnessStatus,
 };
+pub use tenures::{Tenure, TenureEnd, Tenures};
 pub(crate) use terms::{Delegates, When};
 
 /// What an order is pending for when [`Call::Insist`] can help.
@@ -156,6 +158,8 @@ pub enum Call {
     WholeStatus,
     /// From format 7: the key in it. Answered by [`Answer::AuditKey`].
     OpenDeposit(Box<kedge_core::crypto::Signed<kedge_core::deposit::Deposit>>),
+    /// From format 7.
+    Tenures,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -199,6 +203,7 @@ pub enum Answer {
     AuditWith(Vec<Trail>, Vec<AuditKey>),
     /// `None` if the deposit has no copy for this replica.
     AuditKey(Option<AuditKey>),
+    Tenures(Tenures),
 }
 
 impl Answer {

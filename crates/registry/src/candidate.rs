@@ -34,6 +34,9 @@ pub(crate) struct Candidate {
     /// The join window's verdict, that its slot must not count yet.
     #[serde(with = "since_4")]
     pub is_on_trial: bool,
+    /// The admins who have certified its platform, or its issuer.
+    #[serde(with = "kedge_core::format::since_7")]
+    pub certifiers: Vec<kedge_core::ids::PublicKey>,
 }
 
 /// The admin sets, after the trust root's, through which an endorsement was verified.
@@ -88,9 +91,11 @@ impl Candidate {
                  or it has over 32 names",
             );
         }
-        let successions = match &attestation.certificate {
-            PlatformCertificate::ByAdmins(platform) => &platform.successions,
-            PlatformCertificate::ByIssuer { issuer, .. } => &issuer.successions,
+        let (successions, certifiers) = match &attestation.certificate {
+            PlatformCertificate::ByAdmins(it) => (&it.successions, it.signers(trust)),
+            PlatformCertificate::ByIssuer { issuer: it, .. } => {
+                (&it.successions, it.signers(trust))
+            }
         };
         let candidate = Self {
             node: attested.node,
@@ -108,6 +113,7 @@ impl Candidate {
             release_lineage: Lineage::of(&attestation.release.successions),
             reads: Format::default(),
             is_on_trial: false,
+            certifiers,
         };
         Ok((candidate, attested.claims.nonce))
     }

@@ -86,6 +86,7 @@ enum Wish {
     Stands(Footing),
     /// Through this number.
     Actions(u64),
+    Tenures,
     Audit(Vec<NodeId>),
     OpenDeposit(Box<Signed<Deposit>>),
     Admits(Box<Caller>),
@@ -194,6 +195,7 @@ impl Registry {
             Call::Status | Call::Successions => return Ok(Wish::Status { is_whole: false }),
             Call::WholeStatus => return Ok(Wish::Status { is_whole: true }),
             Call::Stands(footing) => return Ok(Wish::Stands(footing)),
+            Call::Tenures => return Ok(Wish::Tenures),
             Call::Actions => return Ok(Wish::Actions(u64::MAX)),
             Call::ActionsThrough(last) => return Ok(Wish::Actions(last)),
             Call::Admits(caller) => return Ok(Wish::Admits(caller)),
@@ -398,6 +400,7 @@ impl Registry {
                 Some(Answer::Members(self.members(&call.session.admin).into()))
             }
             Wish::Actions(last) if is_confirmed && !is_late => self.records_through(*last),
+            Wish::Tenures if is_confirmed => Some(Answer::Tenures(self.state().tenures())),
             Wish::Admits(caller) if is_confirmed => {
                 let barred = self.state().view.policy.authorize(caller, 0).err();
                 Some(Answer::Barred(barred.map(|error| error.message)))
@@ -433,7 +436,7 @@ impl Registry {
                     && !it.is_on_its_way
                     && state.record_of(&it.hash).is_none()
             }
-            Wish::Audit(_) | Wish::OpenDeposit(_) | Wish::Actions(_) => {
+            Wish::Audit(_) | Wish::OpenDeposit(_) | Wish::Actions(_) | Wish::Tenures => {
                 !policy.admins.keys.contains(key) && !policy.custody.has(key, &Duty::Audit)
             }
             _ => false,
@@ -478,7 +481,9 @@ impl Registry {
             // Its signers are judged, and it may be what has removed its caller.
             Wish::Order(_) | Wish::Saved(_) => return true,
             Wish::Members => Call::Members,
-            Wish::Audit(_) | Wish::OpenDeposit(_) | Wish::Actions(_) => Call::Actions,
+            Wish::Audit(_) | Wish::OpenDeposit(_) | Wish::Actions(_) | Wish::Tenures => {
+                Call::Actions
+            }
             _ => Call::Status,
         };
         self.is_admin(call.from, &call.session)

@@ -78,6 +78,7 @@ impl Applicant {
     fn candidate(&self, format: Format) -> Candidate {
         let mut candidate = self.candidate.clone();
         candidate.reads = self.reads.min(format);
+        candidate.certifiers.retain(|_| format >= Format::V7);
         candidate
     }
 }

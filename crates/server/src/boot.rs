@@ -27,6 +27,7 @@ const MAX_RETRY: Duration = Duration::from_millis(400);
 pub(crate) struct Boot {
     pub root: Arc<TrustRoot>,
     pub platform: Platform,
+    pub has_issuer: bool,
     pub enclave: StandIn,
     pub tls_key: BootKey,
     pub unseal_key: UnsealKey,
@@ -41,6 +42,7 @@ impl Boot {
             .context(AttestError::Measurement(measurement))?;
         Ok(Self {
             platform: credential.certificate.unverified().clone(),
+            has_issuer: credential.certificate.issuer().is_some(),
             enclave: StandIn::launch(credential, measurement, release, &root)?,
             root: Arc::new(root),
             tls_key: BootKey::generate(),
@@ -183,6 +185,7 @@ mod tests {
         let keys = Keys::new(3, &mut rand::rng());
         let credential = keys.credential(seed("node", 0), "a", attest::Role::Node);
         let boot = Boot {
+            has_issuer: false,
             root: Arc::new(keys.trust.clone()),
             platform: credential.certificate.unverified().clone(),
             enclave: keys.enclave(&credential, &keys.release(Hash::default())),

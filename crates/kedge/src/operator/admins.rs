@@ -53,6 +53,9 @@ pub enum Command {
         /// Show those from this number on
         #[arg(long, value_name = "N", conflicts_with = "all")]
         from: Option<u64>,
+        /// Show which key nodes have held the master secret instead: when, and on whose word
+        #[arg(long, conflicts_with_all = ["all", "from"])]
+        machines: bool,
     },
 }
 
@@ -85,7 +88,15 @@ impl Command {
                 let admins = Endorsed::unsigned(admins, status.view.policy.successions.clone());
                 proposal::propose(operator, Change::Admins(admins), None)
             }
-            Self::Log { all, from } => {
+            Self::Log { machines: true, .. } => {
+                let registry = Registry::connect(operator)?;
+                ensure!(
+                    registry.members()?.format >= kedge_core::format::Format::V7,
+                    "machines are noted from format 7: finish the upgrade with `kedge format raise`"
+                );
+                Ok(super::tenures::report(&registry.tenures()?))
+            }
+            Self::Log { all, from, .. } => {
                 let registry = Registry::connect(operator)?;
                 Ok(log(&match from.or(all.then_some(1)) {
                     Some(from) => actions_from(&registry, from)?,

@@ -1,6 +1,7 @@
 //! `kedge audit`: checking and searching the key nodes' audit trails.
 
 mod export;
+mod fetching;
 mod forgotten;
 mod unused;
 
@@ -11,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use kedge_audit::{Chain, Entry, Event, Folder, Record, Writes};
+use kedge_audit::{Chain, Entry, Event, Folder, HANDED_FOLDER, Record, Writes};
 use kedge_client::Profile;
 use kedge_core::{
     audit::Verb,
@@ -188,11 +189,18 @@ impl Trails {
     fn files(&self) -> Result<Folder> {
         let mut files = Folder::default();
         for folder in &self.folders {
-            let inner = folder.join("audit");
-            let folder = if inner.is_dir() { &inner } else { folder };
-            files
-                .add(folder)
-                .with_context(|| format!("cannot read the folder {}", folder.display()))?;
+            let mut inner = ["audit", HANDED_FOLDER].map(|it| folder.join(it)).to_vec();
+            inner.retain(|it| it.is_dir());
+            let folders = if inner.is_empty() {
+                vec![folder.clone()]
+            } else {
+                inner
+            };
+            for folder in folders {
+                files
+                    .add(&folder)
+                    .with_context(|| format!("cannot read the folder {}", folder.display()))?;
+            }
         }
         Ok(files)
     }

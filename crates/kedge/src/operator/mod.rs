@@ -36,6 +36,7 @@ mod roles;
 mod root;
 mod secret;
 mod status;
+mod tenures;
 mod time;
 mod usage;
 mod vault;

@@ -23,7 +23,7 @@ use kedge_core::{
 };
 use kedge_registry::admin::{
     Action, ActionRecord, Answer, Call, FOR_NOW, Footing, GOES_ON_SOON, Member, Members, NO_ADMIN,
-    NOT_TAKEN_UP, Order, Outlook, Receipts, Status, Trail,
+    NOT_TAKEN_UP, Order, Outlook, Receipts, Status, Tenures, Trail,
 };
 use kedge_registry::held::{HELD, is_held};
 use kedge_server::{
@@ -208,6 +208,14 @@ impl Registry {
     pub fn actions(&self, last: Option<u64>) -> Result<Vec<ActionRecord>> {
         match self.call(None, last.map_or(Call::Actions, Call::ActionsThrough))? {
             Answer::Actions(records) => Ok(records),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// From format 7.
+    pub fn tenures(&self) -> Result<Tenures> {
+        match self.settled(Call::Tenures)? {
+            Answer::Tenures(tenures) => Ok(tenures),
             other => Err(unexpected(other)),
         }
     }

@@ -26,9 +26,11 @@ impl Registry {
             Call::Order(order) if order.statement.action.terms().delegates == Delegates::Issuer => {
                 is_issuer()
             }
-            Call::Audit(_) | Call::OpenDeposit(_) | Call::Actions | Call::ActionsThrough(_) => {
-                custody.has(key, &Duty::Audit)
-            }
+            Call::Audit(_)
+            | Call::OpenDeposit(_)
+            | Call::Actions
+            | Call::ActionsThrough(_)
+            | Call::Tenures => custody.has(key, &Duty::Audit),
             Call::Order(order) => order
                 .statement
                 .action

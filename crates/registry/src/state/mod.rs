@@ -27,6 +27,7 @@ mod rotation;
 mod shares;
 mod silent;
 mod slots;
+mod tenures;
 mod time;
 mod witnessed;
 mod words;
@@ -142,6 +143,8 @@ pub(crate) struct State {
     /// Of the entry in hand.
     #[serde(skip)]
     position: Position,
+    #[serde(with = "kedge_core::format::since_7")]
+    holders: tenures::Holders,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -270,6 +273,7 @@ impl State {
             is_migrated: false,
             witnessed: witnessed::Witnessed::default(),
             position: Position::default(),
+            holders: Default::default(),
             record_index: RecordIndex::new(),
             history: History::default(),
             expected: RefCell::default(),
@@ -385,8 +389,12 @@ impl StateMachine for State {
         let foreseen = cfg!(debug_assertions).then(|| self.horizon_after(command));
         let command = wire::decode(command);
         self.broken |= command.is_err();
+        let before = (self.view.epoch, self.time_ms == 0);
         let decided = self.execute(command.ok().filter(|_| !self.broken)?);
         self.close_batch();
+        if before != (self.view.epoch, self.time_ms == 0) {
+            self.settle_tenures();
+        }
         self.gather_news();
         debug_assert!(
             foreseen.flatten().is_none_or(|bound| {

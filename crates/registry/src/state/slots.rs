@@ -188,6 +188,7 @@ impl State {
         if let Some(seat) = self.view.seat_of_node(&candidate.node) {
             let was_own_wish = self.forget_wish_to_leave(seat);
             self.dismiss(seat, Refusal::Replaced);
+            self.begin_tenure(candidate.node, candidate.certifiers);
             return self.edit(seat, |slot| {
                 slot.incarnation = Some(incarnation);
                 slot.leaving &= !was_own_wish;
@@ -211,6 +212,7 @@ impl State {
         };
         if let Some(seat) = (0..Seat::MAX).find(|seat| !self.view.slots.contains_key(seat)) {
             self.change(Change::Slot(seat, Arc::new(slot)));
+            self.begin_tenure(candidate.node, candidate.certifiers);
         }
     }
 

@@ -9,7 +9,7 @@ use kedge_core::{
     status::Refusal,
     trust::Endorsed,
 };
-use kedge_registry::admin::{Action, Answer, Call, Order, Revocation};
+use kedge_registry::admin::{Action, Answer, Call, Order, Revocation, TenureEnd};
 use kedge_testkit::keys::{RELEASE, key};
 
 use crate::{
@@ -391,4 +391,40 @@ fn an_idle_header_is_given_only_while_the_log_stands_still() {
     (0..5).for_each(|slot| world.start_replica(slot));
     world.run(15_000);
     assert!(!is_given(&mut world), "nothing else would");
+}
+
+#[test]
+fn each_time_that_a_node_has_had_a_slot_is_noted_with_its_end_and_its_certifiers() {
+    let (world, issuer) = scaled();
+    let mut world = dropping(world, 3);
+    let [permanent, dropped, revoked] = [0, 7, 8].map(|it| world.nodes[it].id());
+    kill(&mut world, [7]);
+    world.until(70_000, |it| it.slot(7).is_none());
+    wake(&mut world, 7..8);
+    world.until(10_000, |it| it.is_member(7));
+    world.reboot(7);
+    world.must(Action::Revoke(Revocation::Node(revoked)));
+
+    // A host can add any name to a certificate that has enough good signatures.
+    let forger = world.add_node();
+    let PlatformCertificate::ByAdmins(forged) = &mut world.nodes[forger].credential.certificate
+    else {
+        unreachable!()
+    };
+    let signers = Vec::from_iter(forged.signatures.keys().copied());
+    forged.sign(&key("stranger", 0), &world.keys.trust.cluster());
+    world.until(10_000, |it| it.is_member(forger));
+
+    let Answer::Tenures(tenures) = world.call(Call::Tenures) else {
+        panic!("no answer")
+    };
+    let of = |node| Vec::from_iter(tenures.list.iter().filter(move |it| it.node == node));
+    let ends = |node| Vec::from_iter(of(node).iter().map(|it| it.end));
+    assert_eq!(ends(permanent), [None]);
+    assert_eq!(ends(dropped), [Some(TenureEnd::Dropped), None]);
+    assert_eq!(ends(revoked), [Some(TenureEnd::Revoked)]);
+    assert!(of(dropped)[0].until_ms > Some(of(dropped)[0].from_ms + 60_000));
+    assert_eq!(of(dropped)[1].issuer, Some(issuer.statement.key));
+    assert!(tenures.list.iter().all(|it| it.admins == signers));
+    assert_eq!(tenures.list.len(), 11);
 }

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kedge_audit::{Past, Unseen};
+use kedge_audit::{Handed, Past, Unseen};
 use kedge_core::{
     custody::Duty,
     ids::{IncarnationId, PublicKey},
@@ -36,6 +36,7 @@ pub(crate) struct Desk {
     trust: Arc<TrustRoot>,
     /// The folder with the trail.
     audit: Subfolder,
+    handed: Arc<Handed>,
     past: Past,
     pub network: OnceLock<Network>,
     pub front: OnceLock<Front>,
@@ -44,11 +45,17 @@ pub(crate) struct Desk {
 }
 
 impl Desk {
-    pub fn new(gate: Arc<Gate>, trust: Arc<TrustRoot>, audit: Subfolder) -> Arc<Self> {
+    pub fn new(
+        gate: Arc<Gate>,
+        trust: Arc<TrustRoot>,
+        audit: Subfolder,
+        handed: Arc<Handed>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             gate,
             trust,
             audit,
+            handed,
             past: Past::default(),
             network: OnceLock::new(),
             front: OnceLock::new(),
@@ -113,18 +120,22 @@ impl Desk {
     }
 
     fn begin(&self, errand: &Errand) -> Result<Option<Answer>, String> {
+        let failed = |error| format!("it cannot read its trail: {error}");
+        let one_by_one =
+            |pieces: Unseen| Box::new(pieces.map(move |it| it.map_err(failed))) as Answer;
         match *errand {
+            Errand::HandedTrails => Ok(Some(in_pieces(&self.handed.nodes().map_err(failed)?))),
+            Errand::HandedTrail(node, ref seen) => {
+                let pieces = Unseen::of_copy(&self.handed, node, seen.clone());
+                Ok(Some(one_by_one(pieces.map_err(failed)?)))
+            }
             Errand::Usage => Ok(self.front.get().map(|it| in_pieces(&it.usages()))),
             Errand::SlowRequests => Ok(self.front.get().map(|it| in_pieces(&it.slow_requests()))),
             Errand::OldClients => Ok(self.front.get().map(|it| in_pieces(&it.old_clients()))),
             Errand::Audit(ref seen, since_ms) => {
-                let failed = |error| format!("it cannot read its trail: {error}");
                 let old = (self.past).before(since_ms, &self.audit, &self.gate.audit_keys());
                 let pieces = Unseen::new(&self.audit, seen.clone()).map_err(failed)?;
-                let pieces = pieces.without(old.map_err(failed)?);
-                Ok(Some(Box::new(
-                    pieces.map(move |piece| piece.map_err(failed)),
-                )))
+                Ok(Some(one_by_one(pieces.without(old.map_err(failed)?))))
             }
             Errand::Backup { height, ref base } => {
                 let backup =
@@ -142,9 +153,12 @@ impl Desk {
         }
         let duty = match errand {
             Errand::Backup { .. } => Duty::Backup,
-            Errand::Audit(..) | Errand::Usage | Errand::SlowRequests | Errand::OldClients => {
-                Duty::Audit
-            }
+            Errand::Audit(..)
+            | Errand::HandedTrails
+            | Errand::HandedTrail(..)
+            | Errand::Usage
+            | Errand::SlowRequests
+            | Errand::OldClients => Duty::Audit,
         };
         let policy = standing.view.as_ref().map(|view| &view.policy);
         match policy.is_some_and(|it| it.admins.keys.contains(key) || it.custody.has(key, &duty)) {

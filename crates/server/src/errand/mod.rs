@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use kedge_audit::Seen;
 use kedge_backup::Base;
-use kedge_core::{crypto::SigningKey, trust::TrustRoot, view::Incarnation, wire};
+use kedge_core::{crypto::SigningKey, ids::NodeId, trust::TrustRoot, view::Incarnation, wire};
 use kedge_net::{Badge, BootKey, Connection, Endpoint, Lane, LinkError, MAX_FRAME_BYTES};
 use kedge_registry::admin::Session;
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,10 @@ pub enum Errand {
     SlowRequests,
     /// They are a list of [`OldClient`](kedge_core::usage::OldClient). Only for a node that reads format 7.
     OldClients,
+    /// From format 7, like the next. They are the set of nodes whose trails it keeps copies of.
+    HandedTrails,
+    /// As `Audit`, for one of those.
+    HandedTrail(NodeId, Seen),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -19,25 +19,25 @@ use kedge_core::{
     audit::{AuditHead, Verb},
     branches::Branches,
     error::Code,
+    format::Format,
     ids::{ClusterId, Hash, NodeId, Nonce},
 };
 use kedge_registry::admin::{Member, Members, Trail};
-use kedge_server::{errand::Errand, files};
+use kedge_server::files;
 use rustix::{fs::FileType, io::Errno};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::forgotten;
+use super::{
+    fetching::{Fetched, Fetcher},
+    forgotten,
+};
 use crate::{
     exit,
-    operator::{Operator, Registry, admins},
+    operator::{Operator, Registry, admins, tenures},
     report::{Report, one_line, timestamp},
 };
 
-/// A quarter more than a trail's room. A host that sends more has planted it.
-const MAX_TRAIL_BYTES: usize = 5 << 28;
-/// What a file takes at the least.
-const BLOCK_BYTES: usize = 4 << 10;
 /// A node reports a head before its disk has the batch.
 const DISK_PATIENCE: Duration = Duration::from_secs(10);
 const DISK_PAUSE: Duration = Duration::from_millis(500);
@@ -87,6 +87,12 @@ struct Place {
     /// The chains that have been read, but not to their close.
     #[serde(default)]
     open: BTreeSet<Nonce>,
+    /// When the last of its times in the cluster that was shown began, and 1 if its end was shown too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    tenure: Option<(u64, u8)>,
+    /// The end of its trail, once that has been read from the copies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ended_ms: Option<u64>,
 }
 
 impl Place {
@@ -143,47 +149,37 @@ impl Export {
         let awaited = run.cursor.trails.iter().filter(|it| it.1.was_silent);
         let nodes = (members.nodes.iter().map(|it| it.node)).chain(awaited.map(|it| *it.0));
         let trails = registry.audit(nodes.chain(members.absent.iter().copied()).collect())?;
-        let since_ms = run.since_ms;
+        // Asked again, or a node that has joined meanwhile would seem to have left.
+        let (branches, members) = (members.branches, registry.members()?);
+        if members.format >= Format::V7 {
+            run.tenures(&registry)?;
+        }
+        let mut fetcher = Fetcher::new(operator, &registry, &members);
         let written_by = Instant::now() + DISK_PATIENCE;
         for trail in trails {
-            let member = members.nodes.iter().find(|it| it.node == trail.node);
             if trail.ended_ms.is_some_and(|it| it < run.since_ms) {
                 (run.cursor.cut).extend(trail.heads.iter().map(|it| (it.chain, it.records)));
             }
-            let absence = run.absence(&trail, &members);
-            loop {
-                let may_wait = member.is_some() && Instant::now() < written_by;
-                let spool = tempfile::tempdir()?;
-                let seen = &mut run.cursor.trails.entry(trail.node).or_default().seen;
-                let fetch = |it| {
-                    fetch(
-                        operator,
-                        &registry,
-                        (&members, it),
-                        (seen, since_ms),
-                        spool.path(),
-                    )
-                };
-                if let Some(Err(why)) = member.map(fetch).or(absence.map(|it| Err(it.into()))) {
-                    eprintln!(
-                        "kedge: node {} gave no trail: {}",
-                        trail.node,
-                        one_line(&why)
-                    );
-                    silent.insert(trail.node);
-                    run.note_silence(trail.node, Some(&why), &members)?;
-                    break;
-                }
-                let mut files = fetched(&registry, &trail, seen, spool.path())?;
-                files.since_ms = since_ms;
-                if run.trail(&trail, &files, may_wait)? {
-                    run.note_silence(trail.node, None, &members)?;
-                    if member.is_none() {
-                        run.note_departure(&trail, &members)?;
-                    }
-                    break;
-                }
-                thread::sleep(DISK_PAUSE);
+            let member = members.nodes.iter().find(|it| it.node == trail.node);
+            let why = match member {
+                Some(it) => run.of_member((&registry, &fetcher), it, &trail, written_by)?,
+                None => None,
+            };
+            let why = match member.is_some() && why.is_none() {
+                true => None,
+                false => run.of_absent((&registry, &mut fetcher), &trail, &members, why)?,
+            };
+            if let Some(why) = &why {
+                eprintln!(
+                    "kedge: node {} gave no trail: {}",
+                    trail.node,
+                    one_line(why)
+                );
+                silent.insert(trail.node);
+            }
+            run.note_silence(trail.node, why.as_deref(), &members)?;
+            if member.is_none() && why.is_none() {
+                run.note_departure(&trail, &members)?;
             }
             run.save(self.cursor.as_deref())?;
         }
@@ -192,7 +188,7 @@ impl Export {
         }
         // The registry may have started cold meanwhile, and the last versions be of its new branch.
         if let Ok(now) = registry.members()
-            && now.branches.0.starts_with(&members.branches.0)
+            && now.branches.0.starts_with(&branches.0)
         {
             run.cursor.branches = now.branches;
         }
@@ -214,41 +210,18 @@ impl Export {
     }
 }
 
-/// No failure here keeps the other nodes' trails from being exported.
-fn fetch(
-    operator: &Operator,
+/// To be read as far as the heads with which the export began.
+fn files_of(
     registry: &Registry,
-    member: (&Members, &Member),
-    (seen, since_ms): (&mut Seen, u64),
-    spool: &Path,
-) -> Result<(), String> {
-    let (mut kept, mut bytes) = (BTreeSet::new(), 0);
-    let fetched = registry.errand(
-        operator,
-        member,
-        Errand::Audit(seen.for_request(), since_ms),
-        |piece| {
-            bytes += piece.len().max(BLOCK_BYTES);
-            ensure!(
-                bytes <= MAX_TRAIL_BYTES,
-                "it sends more than a trail has room for; look in its audit folder"
-            );
-            let name = kedge_audit::spool(spool, piece).context("cannot keep a node's trail")?;
-            kept.extend(name.filter(|it| it.is_kept).map(|it| it.chain));
-            Ok(())
-        },
-    );
-    fetched.map_err(|why| format!("{why:#}"))??;
-    seen.kept = kept;
-    Ok(())
-}
-
-/// The files in `spool`, to be read as far as the heads with which the export began.
-fn fetched(registry: &Registry, trail: &Trail, seen: &Seen, spool: &Path) -> Result<Folder> {
+    trail: &Trail,
+    fetched: &Fetched,
+    since_ms: u64,
+) -> Result<Folder> {
     let mut files = Folder::default();
-    files.add(spool)?;
+    files.since_ms = since_ms;
+    (fetched.folders.iter()).try_for_each(|it| files.add(it.path()))?;
     forgotten::reclaim_keys(registry, trail, &mut files)?;
-    if !seen.kept.is_empty() {
+    if !fetched.kept.is_empty() {
         // A chain that has begun since had no records then.
         let now = registry.audit(Vec::new())?;
         let own = now.iter().filter(|it| it.node == trail.node);
@@ -292,30 +265,121 @@ impl Run {
         self.gap(json!({"detail": format!("the cluster has gone back: the writes shown after version {version} may be lost, and others have their versions")}))
     }
 
-    /// Why a node that may yet give the rest of its trail can't be asked for it.
-    fn absence(
-        &self,
-        trail @ Trail { node, heads, .. }: &Trail,
+    /// Returns why it gave no trail, if so.
+    fn of_member(
+        &mut self,
+        (registry, fetcher): (&Registry, &Fetcher<'_>),
+        member: &Member,
+        trail: &Trail,
+        written_by: Instant,
+    ) -> Result<Option<String>> {
+        loop {
+            let may_wait = Instant::now() < written_by;
+            let seen = &mut self.cursor.trails.entry(trail.node).or_default().seen;
+            let fetched = match fetcher.own(member, seen, self.since_ms)? {
+                Ok(fetched) => fetched,
+                Err(why) => return Ok(Some(why)),
+            };
+            seen.kept.clone_from(&fetched.kept);
+            let files = files_of(registry, trail, &fetched, self.since_ms)?;
+            if self.trail(trail, &files, may_wait)? {
+                return Ok(None);
+            }
+            thread::sleep(DISK_PAUSE);
+        }
+    }
+
+    /// Reads what its stewards have. Returns why more may yet come, if so. `failure` is a member's own.
+    fn of_absent(
+        &mut self,
+        (registry, fetcher): (&Registry, &mut Fetcher<'_>),
+        trail @ Trail { node, .. }: &Trail,
         members: &Members,
-    ) -> Option<&'static str> {
+        failure: Option<String>,
+    ) -> Result<Option<String>> {
+        let place = self.cursor.trails.entry(*node).or_default();
+        let (was_silent, read_end) = (place.was_silent, place.ended_ms);
+        let has_more = was_silent || self.has_unread(trail);
+        // † A node can leave before the registry has heard of its last records.
+        let is_new_end =
+            (trail.ended_ms).is_none_or(|it| it >= self.since_ms && Some(it) != read_end);
+        let fetched = match has_more || is_new_end {
+            true => fetcher.copies(*node, &self.cursor.trails[node].seen)?,
+            false => Fetched::default(),
+        };
+        let absent = members
+            .absent
+            .contains(node)
+            .then_some("no process has its slot");
+        let with_a_slot = failure.or(absent.map(String::from));
+        let dropped = members.dropped.contains(node).then_some(
+            "it was dropped for its silence; if it is gone for good, run `kedge node remove` with that id",
+        );
+        // † A gap is reported once, and the records in it are not asked for again.
+        let unheard = (fetched.may_be_partial)
+            .then_some("it has left, and a node that may keep its trail does not answer");
+        let without = dropped.filter(|_| has_more).or(unheard);
+        let may_wait = with_a_slot.is_some() || without.is_some();
+        let files = files_of(registry, trail, &fetched, self.since_ms)?;
+        let is_read =
+            !may_wait || (!fetched.folders.is_empty() && !self.has_hole(trail, &files)?);
+        if is_read {
+            let seen = &mut self.cursor.trails.entry(*node).or_default().seen;
+            seen.kept.extend(&fetched.kept);
+            self.trail(trail, &files, may_wait)?;
+        }
+        let is_over = is_read && !fetched.may_be_partial && !self.has_unread(trail);
+        let why = with_a_slot.or(without.filter(|_| !is_over).map(String::from));
+        if why.is_none() {
+            self.cursor.trails.entry(*node).or_default().ended_ms = trail.ended_ms;
+        }
+        Ok(why)
+    }
+
+    /// Whether the registry knows of records that were neither read nor reported as lost, or a chain is open.
+    fn has_unread(&self, trail: &Trail) -> bool {
+        let place = &self.cursor.trails[&trail.node];
         let is_unread = |head: &AuditHead| {
-            let read = self
-                .cursor
-                .trails
-                .get(node)
-                .and_then(|it| it.seen.chains.get(&head.chain));
+            let read = place.seen.chains.get(&head.chain);
             let reported = self.cursor.cut.get(&head.chain).copied();
             read.map(|it| it.records).max(reported) < Some(head.records)
         };
-        let place = self.cursor.trails.get(node);
-        let may_have_more =
-            place.is_some_and(|it| it.was_silent || !it.left_open(trail).is_empty());
-        if members.dropped.contains(node) && (may_have_more || heads.iter().any(is_unread)) {
-            return Some(
-                "it was dropped for its silence; if it is gone for good, run `kedge node remove` with that id",
+        trail.heads.iter().any(is_unread) || !place.left_open(trail).is_empty()
+    }
+
+    /// Whether reading these files would pass over records that other files may have.
+    fn has_hole(&self, trail: &Trail, files: &Folder) -> Result<bool> {
+        let from = self.cursor.trails[&trail.node].seen.chains.values();
+        let chains =
+            files.read_after(from.copied(), trail.node, &trail.keys, &trail.heads, |_| {})?;
+        let mut problems = chains.iter().flat_map(|it| &it.problems);
+        Ok(problems.any(|it| matches!(it, Problem::Missing { .. } | Problem::Damaged { .. })))
+    }
+
+    /// When each machine got the master secret, and lost its right to that.
+    fn tenures(&mut self, registry: &Registry) -> Result<()> {
+        for it in registry.tenures()?.list {
+            let began = (
+                it.from_ms,
+                "node_joined",
+                format!("on the word of {}", tenures::word_for(&it)),
             );
+            let ended = it.until_ms.zip(it.end);
+            let ended =
+                ended.map(|(time_ms, end)| (time_ms, "node_left", tenures::ending(end).into()));
+            for (step, (time_ms, event, detail)) in (0..).zip([began].into_iter().chain(ended)) {
+                let shown = &mut self.cursor.trails.entry(it.node).or_default().tenure;
+                let is_new = *shown < Some((it.from_ms, step));
+                *shown = Some((it.from_ms, step)).max(*shown);
+                if is_new && time_ms >= self.since_ms {
+                    self.line(&json!({
+                        "time": timestamp(time_ms), "event": event, "node": it.node, "region": it.region,
+                        "issuer": it.issuer, "signers": it.admins, "detail": detail,
+                    }))?;
+                }
+            }
         }
-        (members.absent.contains(node)).then_some("no process has its slot")
+        Ok(())
     }
 
     /// † Whoever reads the lines later sees neither the exit code nor standard error.

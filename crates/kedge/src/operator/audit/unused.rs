@@ -211,7 +211,8 @@ impl Uses {
     fn note(&mut self, line: Line, app: &AppName, shared: &str) -> Option<()> {
         let time = humantime::parse_rfc3339_weak(&line.time?).ok()?;
         let time = humantime::format_rfc3339_seconds(time).to_string();
-        if let Some(node) = line.node {
+        // The registry's word on a node is no record of that node's.
+        if let Some(node) = line.node.filter(|_| !line.event.starts_with("node_")) {
             let latest = self.nodes.entry(node).or_default();
             let last = match &line.event[..] {
                 "silent" => &mut latest.silent,

@@ -1,0 +1,132 @@
+//! Fetching a trail's sealed files, from its own node or from those that it has handed them to.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use kedge_audit::{HANDED_BYTES, Room, Seen};
+use kedge_core::{
+    format::Format,
+    ids::{NodeId, Nonce},
+    wire,
+};
+use kedge_registry::admin::{Member, Members};
+use kedge_server::errand::Errand;
+use tempfile::TempDir;
+
+use crate::operator::{Operator, Registry};
+
+/// What a file takes at the least.
+const BLOCK_BYTES: u64 = 4 << 10;
+
+pub struct Fetcher<'a> {
+    operator: &'a Operator,
+    registry: &'a Registry,
+    members: &'a Members,
+    /// They are asked once, and only if a trail's own node can't be.
+    stewards: Option<Stewards<'a>>,
+}
+
+struct Stewards<'a> {
+    by_trail: BTreeMap<NodeId, Vec<&'a Member>>,
+    silent: BTreeSet<NodeId>,
+}
+
+#[derive(Default)]
+pub struct Fetched {
+    pub folders: Vec<TempDir>,
+    /// For [`Seen::kept`].
+    pub kept: BTreeSet<Nonce>,
+    /// Whether a node that did not answer may have more.
+    pub may_be_partial: bool,
+}
+
+impl<'a> Fetcher<'a> {
+    pub fn new(operator: &'a Operator, registry: &'a Registry, members: &'a Members) -> Self {
+        Self {
+            operator,
+            registry,
+            members,
+            stewards: None,
+        }
+    }
+
+    /// The inner error keeps no other node's trail from being exported.
+    pub fn own(
+        &self,
+        member: &Member,
+        seen: &Seen,
+        since_ms: u64,
+    ) -> Result<Result<Fetched, String>> {
+        let (mut fetched, errand) = (
+            Fetched::default(),
+            Errand::Audit(seen.for_request(), since_ms),
+        );
+        let outcome = self.fetch(member, errand, Room::default().folder_bytes, &mut fetched)?;
+        Ok(outcome.map(|()| fetched))
+    }
+
+    /// What the other nodes keep of this one's trail.
+    pub fn copies(&mut self, node: NodeId, seen: &Seen) -> Result<Fetched> {
+        let mut fetched = Fetched::default();
+        if self.members.format < Format::V7 {
+            return Ok(fetched);
+        }
+        let stewards = match self.stewards.take() {
+            Some(stewards) => stewards,
+            None => self.ask_who_keeps()?,
+        };
+        fetched.may_be_partial = stewards.silent.iter().any(|it| *it != node);
+        for steward in stewards.by_trail.get(&node).into_iter().flatten() {
+            let errand = Errand::HandedTrail(node, seen.for_request());
+            let outcome = self.fetch(steward, errand, HANDED_BYTES, &mut fetched)?;
+            fetched.may_be_partial |= outcome.is_err();
+        }
+        self.stewards = Some(stewards);
+        Ok(fetched)
+    }
+
+    fn ask_who_keeps(&self) -> Result<Stewards<'a>> {
+        let (mut by_trail, mut silent) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        let errand = Errand::HandedTrails;
+        let answers = (self.registry).short_errands(self.operator, self.members, &errand)?;
+        for (member, (node, answer)) in self.members.nodes.iter().zip(answers) {
+            match answer.and_then(|it| Ok(wire::decode::<BTreeSet<NodeId>>(&it)?)) {
+                Ok(all) => {
+                    (all.into_iter()).for_each(|it| by_trail.entry(it).or_default().push(member))
+                }
+                Err(_) => _ = silent.insert(node),
+            }
+        }
+        silent.extend(&self.members.absent);
+        Ok(Stewards { by_trail, silent })
+    }
+
+    fn fetch(
+        &self,
+        member: &Member,
+        errand: Errand,
+        room: u64,
+        fetched: &mut Fetched,
+    ) -> Result<Result<(), String>> {
+        let (spool, mut kept, mut bytes) = (tempfile::tempdir()?, Vec::new(), 0);
+        let take = |piece: &[u8]| {
+            bytes += BLOCK_BYTES.max(piece.len() as u64);
+            // A host that sends more has planted it.
+            ensure!(
+                bytes <= room + room / 4,
+                "it sends more than a trail has room for; look in its audit folder"
+            );
+            let name =
+                kedge_audit::spool(spool.path(), piece).context("cannot keep a node's trail")?;
+            kept.extend(name.filter(|it| it.is_kept).map(|it| it.chain));
+            Ok(())
+        };
+        let outcome = (self.registry).errand(self.operator, (self.members, member), errand, take);
+        let outcome = outcome.map_err(|why| format!("{why:#}")).flatten();
+        if outcome.is_ok() {
+            fetched.folders.push(spool);
+            fetched.kept.extend(kept);
+        }
+        Ok(outcome)
+    }
+}
