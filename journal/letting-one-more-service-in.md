@@ -13,8 +13,8 @@ Release 0.6.0 would take the segment for text, pass over the mapping and use a l
 | The file's list only ever adds | No file could remove a mapping, and a removal that silently does nothing leaves rights |
 | The list replaces the mappings of the apps that the file names | Built |
 
-Mappings with `{app}` belong to no team. My first rule gave them to any file that listed one, and then one team's `ns/a/{app}` removed another's `ns/b/{app}`. Now a file replaces only those whose pattern it repeats. A file with every app or with none is the whole list, so exports and files of mappings alone mean what they did.
-A team's new mapping goes before the wide one that would take its clients, since last it could never match. The order that the admins sign still has the whole list, so two teams' proposals for one CA end each other, and the later team applies again.
+Mappings with `{app}` belong to no team. My first rule gave them to any file that listed one, and then one team's `ns/a/{app}` removed another's `ns/b/{app}`. The second let a file add them, and a tester gave a team's job the right to write in every app. Now a team's file can only repeat them. A file with every app or with none is the whole list, so exports and files of mappings alone mean what they did.
+A team's new mapping goes before the wide one that would take its clients, since last it could never match. The same tester dropped `,write` from a mapping, which made it new, put it last, and gave its clients to another team's app. So a changed or narrowed one keeps its place. The order that the admins sign still has the whole list, so two teams' proposals for one CA end each other, and the later team applies again.
 
 ## Mappings that can never match
 One that a single earlier mapping covers is refused. Several earlier ones can't cover it together, since an open segment has endless values. One that was hidden already may stay, or an export would not apply.
@@ -40,7 +40,13 @@ A restore keeps the mappings that give no more than the backup's and the later o
 
 ## A claim that is a list
 It gives one URI for each element, so mappings and revocations need nothing new. A revoked person could then come back by another group, so a login is refused if any of its URIs is revoked, under this name of the issuer or another.
-Refusing a login whose elements give several apps would be safer against reading the wrong app. But a last mapping for everyone, such as to a sandbox, would then make every login name its app. So the earliest mapping decides, as for one URI.
+At first the element with the earliest mapping decided. That made the order matter between patterns that share no URI, which plans, teams' files and restores all assume it does not. A tester showed a restore giving a contractor the staff's right to write, and one team's file moving a person out of another's app.
+
+| Mend | Verdict |
+|---|---|
+| Treat all of an issuer's mappings as overlapping | One changed line would drop the rest of the list in a restore, also for issuers without lists |
+| The same, only for issuers that declare a list | Sound, but a second kind of issuer in three places |
+| Groups add up, and their order means nothing | Built. A login gets the widest right, can name any of its roles, and must name its app if there are several |
 
 ## A duty with limits
 | Where the end is kept | Verdict |

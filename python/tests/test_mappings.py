@@ -121,6 +121,7 @@ def test_a_teams_file_changes_only_that_teams_mappings(issuer, apps, tmp_path):
     code, said = apply(own, verb=["plan"])
     assert code == 0 and "stay as they are" in said and theirs in said
     assert "only its own apps'" in apply(f"x/y,app={bill}")[1]
+    assert "every app's" in apply("{app}/ci,write")[1]
     assert "could never match" in apply(f"bill/job,app={shop}")[1]
     assert apply()[0] == 0 and issuer.mappings() == [theirs, wide]
 
@@ -248,14 +249,16 @@ def test_a_list_matches_by_any_element_and_a_revocation_of_one_stops_its_logins(
     shop, bill = apps
     issuer.trust(f"ops/*,app={shop}", f"dev/*,app={bill}", "{app}/*")
     groups = ["everyone", "dev", "ops"]
-    assert app_of(issuer, groups, "ann") == shop
+    assert "several apps" in app_of(issuer, groups, "ann")
+    assert app_of(issuer, ["everyone", "ops"], "ann") == shop
+    assert "the role api" in app_of(issuer, ["ops"], "ann", "--role=api")
     assert app_of(issuer, groups, "ann", f"--app={bill}") == bill
     assert app_of(issuer, ["everyone", "demo"], "ann") == "demo"
     for wrong in [[], [["ops"]], ["ops"] * 1025]:
         assert "the token" in app_of(issuer, wrong, "ann")
     issuer.must("app", "revoke", shop, f"--instance=oidc://{issuer.name}/ops/ann")
     assert "has been revoked" in app_of(issuer, groups, "ann", f"--app={bill}")
-    assert app_of(issuer, groups, "bob") == shop
+    assert app_of(issuer, groups, "bob", f"--app={shop}") == shop
 
 
 def test_an_engineer_gets_one_role_until_the_duty_ends(tmp_path):

@@ -43,8 +43,9 @@ class Verdict:
     # The CAs whose mappings may have decided.
     listings: frozenset[str] = frozenset()
     app: str | None = None
-    # That of the deciding mapping.
+    # Those of the deciding mapping.
     place: int = 0
+    access: str = ""
 
 
 def verdicts(model: Model, who: Credential) -> list[Verdict]:
@@ -58,17 +59,26 @@ def verdicts(model: Model, who: Credential) -> list[Verdict]:
             named = of_token(model, replace(who, named=who.app))
             return [at_the_port(model, who, it) for it in named]
         case Token(root=None):
+            apps = {it.app for one in who.as_each() if (it := mapped(model, one))}
+            if len(apps & model.apps.keys()) > 1:
+                return [Verdict()]
             return [*of_token(model, chosen(model, who))]
         case Token():
             return [*of_token(model, who)]
 
 
+def mapped(model: Model, who: Token) -> Verdict | None:
+    return by_mapping(model, who.issuer, who.key, who.uri, [], named=who.named)
+
+
 def chosen(model: Model, who: Token) -> Token:
     """With the element of its list that a login gives it."""
 
-    def rank(one: Token) -> tuple[bool, bool, int]:
-        it = by_mapping(model, one.issuer, one.key, one.uri, [], named=one.named)
-        return (not it, it.app not in model.apps, it.place) if it else (True, True, 0)
+    def rank(one: Token) -> tuple[bool, bool, bool, int]:
+        if not (it := mapped(model, one)):
+            return True, True, True, len(model.listings[who.issuer].mappings)
+        has_role = it.access.startswith("role=")
+        return it.app not in model.apps, it.access != "write", has_role, it.place
 
     return min(who.as_each(), key=rank)
 
@@ -192,21 +202,31 @@ def with_team(old: Texts, apps: set[str], own: Texts) -> Texts:
         return all(a == b or {a, b} & {"*", "{app}", "{role}"} for a, b in pairs)
 
     def stays(mapping: str) -> bool:
-        return app(mapping) not in apps and (
-            bool(app(mapping)) or pattern(mapping) not in map(pattern, own)
-        )
+        return app(mapping) not in apps and (bool(app(mapping)) or mapping not in own)
+
+    def place_of(new: str) -> int:
+        narrowed = [
+            it
+            for it in old
+            if app(it) in apps
+            and segments(pattern(it), pattern(new))
+            and (new.endswith(CHOICE) or not it.endswith(CHOICE))
+        ]
+        same = [new] * (new in old) + [
+            it for it in narrowed if pattern(it) == pattern(new)
+        ]
+        wide = [it for it in old if not app(it) and overlap(it, new) and stays(it)]
+        # In these URIs, an app's name is open wherever a mapping to one app has it, or is that app's.
+        wide = [
+            it
+            for it in wide
+            if new.endswith(CHOICE) or pattern(new).split("/")[3] in apps
+        ]
+        return min(map(old.index, same[:1] or narrowed + wide), default=len(old))
 
     placed, latest = list[tuple[int, str]](), len(old)
     for new in reversed([it for it in own if app(it) in (None, *apps)]):
-        wide = [
-            it
-            for it in old
-            if not app(it)
-            and overlap(it, new)
-            and (stays(it) or pattern(it) == pattern(new))
-        ]
-        for at in [new] if new in old else wide[:1]:
-            latest = min(latest, old.index(at))
+        latest = min(latest, place_of(new))
         placed.insert(0, (latest, new))
     placed += [it for it in enumerate(old) if stays(it[1])]
     return tuple(it[1] for it in sorted(placed, key=lambda it: it[0]))
@@ -236,7 +256,9 @@ def by_mapping(
     app, place, _, access = own[0]
     grounds = [*(it[2] for it in own), f"<key {key}>", f"restore client CA <{listing}>"]
     verdict = within(model, app, LOG_IN if logs_in else access, grounds, bars)
-    return replace(verdict, listings=frozenset([listing]), app=app, place=place)
+    return replace(
+        verdict, listings=frozenset([listing]), app=app, place=place, access=access
+    )
 
 
 def within(

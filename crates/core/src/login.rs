@@ -150,6 +150,8 @@ pub enum Plea {
         /// The one that the client means, if it says.
         #[serde(with = "crate::format::since_7")]
         app: Option<AppName>,
+        #[serde(with = "crate::format::since_7")]
+        role: Option<crate::policy::RoleName>,
     },
     /// From the holder of a certificate.
     Signed {

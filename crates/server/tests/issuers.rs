@@ -143,7 +143,7 @@ impl Scene {
         token(&self.key, "EdDSA", with(claims, "sub", sub))
     }
 
-    fn certificate(&self, sub: &str, app: &str) -> Vec<u8> {
+    fn certificate(&self, sub: impl Into<Value>, app: &str, role: &str) -> Vec<u8> {
         let Ruling::Key(key) = self.rule(&Petition::Key) else {
             panic!("no key");
         };
@@ -153,6 +153,7 @@ impl Scene {
             key: ClientKey::generate().unwrap().0.spki(),
             secret: None,
             app: app.parse().ok(),
+            role: role.parse().ok(),
         };
         let envelope = Envelope::new(&mut rand::rng());
         let petition = envelope.seal_plea(&plea, key.unverified(), &mut rand::rng());
@@ -334,7 +335,7 @@ fn a_choice_gives_its_app_only_to_a_login_that_names_it_and_only_while_it_is_lis
     assert_eq!(scene.log_in("job", Some("ops")), Ok("ops".into()));
     assert_eq!(scene.log_in("web", Some("ops")), Err(Code::Forbidden));
 
-    let certificate = scene.certificate("job", "ops").into();
+    let certificate = scene.certificate("job", "ops", "").into();
     let app_at_a_node = |scene: &Scene| {
         let algorithms =
             rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms;
@@ -365,7 +366,7 @@ fn a_client_has_the_same_rights_in_its_app_whether_or_not_it_named_that() {
 
 #[test]
 fn a_revoked_client_does_not_come_back_by_another_element_of_a_list() {
-    let mut scene = Scene::new(vec![mapping("a", "pay"), mapping("b", "ops")]);
+    let mut scene = Scene::new(vec![mapping("a", "pay"), mapping("b", "pay")]);
     assert_eq!(scene.log_in(json!(["c", "b", "a"]), None), Ok("pay".into()));
     let revoked = vec![ClientId::of("oidc://ci/b")];
     scene.change(PolicyChange::Clients(
@@ -377,4 +378,37 @@ fn a_revoked_client_does_not_come_back_by_another_element_of_a_list() {
     ));
     assert_eq!(scene.log_in(json!(["a", "b"]), None), Err(Code::Forbidden));
     assert_eq!(scene.log_in(json!(["a", "c"]), None), Ok("pay".into()));
+}
+
+#[test]
+fn no_element_of_a_list_keeps_its_holder_from_what_another_gives() {
+    let given = |group, may_write, role: &str| UriMapping {
+        may_write,
+        role: role.parse().ok(),
+        ..mapping(group, "pay")
+    };
+    let scene = Scene::new(vec![
+        given("a", false, "few"),
+        given("b", false, "more"),
+        given("c", false, ""),
+        given("d", true, ""),
+        mapping("e", "ops"),
+    ]);
+    let access = |groups: Value, role| {
+        let algorithms =
+            rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms;
+        let cas = (&*scene.view.policy, scene.trust.ca_for_clients());
+        let certificate = scene.certificate(groups, "pay", role).into();
+        let caller = identify(cas, &certificate, &[], NOW_MS, algorithms.all);
+        caller.unwrap().access().to_string()
+    };
+    assert_eq!(access(json!(["a", "c", "d", "e"]), ""), "write");
+    assert_eq!(access(json!(["a", "c"]), ""), "read");
+    assert_eq!(access(json!(["b", "a"]), ""), "role=few");
+    assert_eq!(access(json!(["a", "b", "c"]), "more"), "role=more");
+    assert_eq!(scene.log_in(json!(["a", "e"]), None), Err(Code::Forbidden));
+    assert_eq!(
+        scene.log_in(json!(["a", "e"]), Some("ops")),
+        Ok("ops".into())
+    );
 }

@@ -69,6 +69,7 @@ pub fn petition_seeds() -> Vec<Vec<u8>> {
             key: vec![1],
             secret: None,
             app: None,
+            role: None,
         },
         Plea::Signed {
             wish: Wish::Renew,

@@ -58,6 +58,7 @@ impl Issuer {
             token_file,
             secret: None,
             app: None,
+            role: None,
         })
     }
 }

@@ -2,42 +2,54 @@
 
 use std::collections::BTreeSet;
 
-use super::{Mappings, UriMapping};
+use super::{
+    Mappings, UriMapping,
+    pattern::{covers, is_open},
+};
 use crate::ids::AppName;
 
 impl Mappings {
-    /// With `own` in place of the mappings to `apps`, and of those with `{app}` whose pattern it repeats.
+    /// With `own` in place of the mappings to `apps`. Those of `own` with `{app}` must be in this list already.
     ///
-    /// Each of `own` that is new comes last, or else just before the first with `{app}` that could take its clients.
-    /// Fails with the place in `own` of one that would take clients from another app's mapping, and with that mapping.
+    /// A new one takes the place of the team's mapping that it narrows, or else comes last. But it goes before any
+    /// with `{app}` that would take its clients, unless that gives them to one of the `others`.
+    /// Fails with the place in `own` of one that would take clients from another app, and with their mapping.
     pub fn with_team(
         &self,
-        apps: &BTreeSet<&AppName>,
+        (apps, others): (&BTreeSet<&AppName>, &BTreeSet<&str>),
         own: &Self,
     ) -> Result<Self, (usize, UriMapping)> {
-        let is_kept = |it: &UriMapping| match &it.app {
-            Some(app) => !apps.contains(app),
-            None => own
-                .with_pattern(&it.pattern)
-                .iter()
-                .all(|&at| own[at as usize].app.is_some()),
-        };
+        let is_teams = |it: &UriMapping| it.app.as_ref().is_some_and(|it| apps.contains(it));
+        let is_kept = |it: &UriMapping| !is_teams(it) && !own.contains(it);
         let (mut places, mut latest) = (vec![0; own.len()], self.len());
         for (index, mapping) in own.iter().enumerate().rev() {
-            let (old, near) = (self.position(mapping), self.overlapping(&mapping.pattern));
-            let is_wide = |at: &&usize| {
-                self[**at].app.is_none()
-                    && (is_kept(&self[**at]) || self[**at].pattern == mapping.pattern)
+            let near = self.overlapping(&mapping.pattern);
+            let first = |is_it: &dyn Fn(&UriMapping) -> bool| {
+                near.iter().copied().find(|&at| is_it(&self[at]))
             };
-            latest = latest.min(old.or(near.iter().find(is_wide).copied()).unwrap_or(latest));
+            let takes_clients = |theirs: &UriMapping| {
+                let app = (theirs.app_segment()).and_then(|at| mapping.pattern.split('/').nth(at));
+                let may_be_others = app.is_none_or(|it| is_open(it) || others.contains(it));
+                !is_teams(theirs)
+                    && !mapping.is_choice
+                    && may_be_others
+                    && mapping.overrides(theirs)
+            };
+            // † Or its clients would fall to a later mapping, which may be another app's.
+            let is_narrowed = |old: &UriMapping| {
+                is_teams(old)
+                    && (mapping.is_choice || !old.is_choice)
+                    && covers(&old.pattern, &mapping.pattern)
+            };
+            let same = first(&|it| is_narrowed(it) && it.pattern == mapping.pattern);
+            let same = self.position(mapping).or(same);
+            let old = same.or_else(|| first(&is_narrowed)).unwrap_or(self.len());
+            let wide = first(&|it| it.app.is_none() && is_kept(it) && !takes_clients(it));
+            latest = latest.min(same.or(wide).unwrap_or(old)).min(old);
             places[index] = latest;
-            let mut passed = near
-                .iter()
-                .filter(|it| (latest..old.unwrap_or(self.len())).contains(it));
-            // Whoever signs for one team's file does not expect it to move another's clients.
-            if let Some(&at) = passed.find(|it| {
-                self[**it].app.is_some() && is_kept(&self[**it]) && mapping.overrides(&self[**it])
-            }) {
+            // † Whoever signs for one team's file does not expect it to move another's clients.
+            let mut passed = near.iter().filter(|it| (latest..old).contains(it));
+            if let Some(&at) = passed.find(|it| takes_clients(&self[**it])) {
                 return Err((index, self[at].clone()));
             }
         }
@@ -69,7 +81,9 @@ mod tests {
 
     fn as_shop(old: &str, own: &str) -> Option<Mappings> {
         let shop = "shop".parse().unwrap();
-        list(old).with_team(&[&shop].into(), &list(own)).ok()
+        list(old)
+            .with_team((&[&shop].into(), &["bill"].into()), &list(own))
+            .ok()
     }
 
     #[test]
@@ -82,16 +96,24 @@ mod tests {
             ("s/a=shop s/c=shop", "s/a=shop b/a=bill s/c=shop {app}/*"),
             ("x/y/z=shop", "b/a=bill {app}/* x/y/z=shop"),
             ("s/a=shop {app}/*", "s/a=shop b/a=bill {app}/*"),
-            ("*/*=shop", "b/a=bill */*=shop {app}/*"),
+            ("*/*=shop", "b/a=bill {app}/* */*=shop"),
+            ("bill/a=shop", "b/a=bill {app}/* bill/a=shop"),
         ] {
             assert_eq!(as_shop(old, own), Some(list(expected)), "{own}");
         }
     }
 
     #[test]
+    fn a_mapping_that_is_narrowed_keeps_its_place() {
+        let narrowed = as_shop("*/deploy=shop ci/*=bill", "ci/deploy=shop");
+        assert_eq!(narrowed, Some(list("ci/deploy=shop ci/*=bill")));
+    }
+
+    #[test]
     fn a_team_takes_no_client_from_another_teams_mapping() {
         assert_eq!(as_shop("s/a=shop b/a=bill", "*/*=shop s/a=shop"), None);
         assert_eq!(as_shop("{app}/x b/a=bill", "b/*=shop"), None);
+        assert_eq!(as_shop("s/a=shop {app}/*", "bill/a=shop s/a=shop"), None);
         assert!(as_shop("*/a=shop b/*=bill", "*/a=shop").is_some());
     }
 }

@@ -20,6 +20,7 @@ fn welcomed(port: &mut Port) -> Stream {
         key: Vec::new(),
         secret: None,
         app: None,
+        role: None,
     };
     let key = PetitionKey(UnsealKey::from_seed(&script::key(3)).public());
     let envelope = Envelope::new(rng);

@@ -83,6 +83,9 @@ pub struct WriteProfile {
     /// The app that its logins name [default: whichever the mappings give]
     #[arg(long, value_name = "NAME")]
     app: Option<AppName>,
+    /// The role that they name, where a token's list gives several
+    #[arg(long, value_name = "NAME")]
+    role: Option<AppName>,
     #[arg(long, default_value = "kedge.toml", value_name = "FILE")]
     out: PathBuf,
 }
@@ -136,6 +139,7 @@ impl WriteProfile {
             name,
             token_file,
             app,
+            role,
             out,
         } = self;
         let view = Registry::connect(operator)?.status(operator)?.view;
@@ -164,6 +168,7 @@ impl WriteProfile {
             issuer: name,
             token_file,
             app,
+            role,
             secret,
         });
         files::write_private(&out, profile.to_toml().as_bytes())?;

@@ -313,6 +313,15 @@ fn a_limited_duty_certifies_only_its_role_and_nothing_that_outlasts_it() {
         let is_certified = matches!(world.submit(&order, 5), Answer::MayCertify(..));
         assert_eq!(is_certified, number == 0, "{number}");
     }
+    let sooner = kedge_core::custody::Limits {
+        role: "oncall".parse().ok(),
+        until_s: Some(999),
+    };
+    let sooner = [Duty::CertifyWithin("a".parse().unwrap(), sooner.into())].into();
+    world.must_refuse(
+        Action::Custody(CustodyChange::Grant(job.public(), sooner)),
+        "only add up",
+    );
     world.must(Action::Custody(CustodyChange::Disown(job.public())));
     world.must_refuse(grant, "was dismissed");
 }

@@ -22,7 +22,7 @@ impl Notary {
         let view = facts.view;
         let (terms, series) = (view.vault_terms().zip(view.token_series()))
             .ok_or_else(|| Error::new(Code::Forbidden, CLOSED))?;
-        let login = Login::judge(issuer, token.expose(), app, None, facts)?;
+        let login = Login::judge(issuer, token.expose(), (app, None), None, facts)?;
         let lifetime_s = login.lifetime.as_secs().min(terms.lifetime_s.into());
         facts.check_can_date(std::time::Duration::from_secs(lifetime_s))?;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kedge_core::{
     error::{Code, Error},
     ids::{AppName, Hash},
-    policy::{CaName, Caller, ClientId, ClientUri},
+    policy::{CaName, Caller, ClientId, ClientUri, Policy, RoleName},
 };
 
 use super::{Facts, tokens};
@@ -21,11 +21,11 @@ pub(super) struct Login {
 }
 
 impl Login {
-    /// `app` is the one that the client means, and `secret` the hash of the only master secret that it takes.
+    /// `app` and `role` are those that the client means, and `secret` the hash of the only master secret that it takes.
     pub fn judge(
         name: &CaName,
         token: &str,
-        app: Option<&AppName>,
+        (app, role): (Option<&AppName>, Option<&RoleName>),
         secret: Option<Hash>,
         Facts { view, time_ms, .. }: Facts<'_>,
     ) -> Result<Self, Error> {
@@ -44,14 +44,7 @@ impl Login {
             let place = ca.uris.mappings().deciding(uri.name, app);
             callers.extend(place.zip(Caller::naming(app, hash, ca, uri)));
         }
-        // Of a list's elements, that with the earliest mapping decides, among those that give a real app or the named one.
-        let first = callers.into_iter().min_by_key(|(place, it)| {
-            let is_meant = app.map_or_else(
-                || view.policy.apps.contains_key(&it.app),
-                |app| *app == it.app,
-            );
-            (!is_meant, *place)
-        });
+        let first = choose(callers, (app, role), &view.policy)?;
         let unmapped = || {
             let (uri, more) = (
                 &uris[0],
@@ -71,7 +64,7 @@ impl Login {
                 ),
             })
         };
-        let (_, mut caller) = first.ok_or_else(unmapped)?;
+        let mut caller = first.ok_or_else(unmapped)?;
         let uri = caller.instance.clone();
         // † It would read another app's secrets under the names of its own.
         if let Some(meant) = app.filter(|it| **it != caller.app) {
@@ -94,6 +87,39 @@ impl Login {
             lifetime: Duration::from_secs(terms.lifetime_seconds.into()),
         })
     }
+}
+
+/// Among the clients that a list's elements stand for, each with the place of its mapping.
+///
+/// Plans and restores judge each URI by itself. So no element keeps its holder from what another gives.
+fn choose(
+    mut callers: Vec<(usize, Caller)>,
+    (app, role): (Option<&AppName>, Option<&RoleName>),
+    policy: &Policy,
+) -> Result<Option<Caller>, Error> {
+    let is_meant =
+        |it: &Caller| app.map_or(policy.apps.contains_key(&it.app), |app| *app == it.app);
+    // Otherwise the first will be refused, with its reason.
+    if callers.iter().any(|it| is_meant(&it.1)) {
+        callers.retain(|it| is_meant(&it.1));
+        let first = &callers[0].1.app;
+        // † A mapping for one of its groups would move it to another app's secrets, under the same names.
+        if let Some((_, other)) = callers.iter().find(|it| it.1.app != *first) {
+            let other = &other.app;
+            return Err(forbid(format!(
+                "the token's list gives several apps, such as {first} and {other}: name one, as with `kedge ca profile --app`"
+            )));
+        }
+        callers.retain(|it| role.is_none_or(|role| it.1.role.as_ref() == Some(role)));
+        if let Some(role) = role.filter(|_| callers.is_empty()) {
+            return Err(forbid(format!(
+                "no mapping gives this token the role {role}"
+            )));
+        }
+    }
+    // † The widest, so that no login gains a right when a mapping goes. A role can be had by its name.
+    let rank = |(place, it): &(usize, Caller)| (!it.may_write, it.role.is_some(), *place);
+    Ok(callers.into_iter().min_by_key(rank).map(|it| it.1))
 }
 
 fn forbid(why: impl Into<String>) -> Error {

@@ -158,10 +158,17 @@ impl Notary {
                 key,
                 secret,
                 app,
+                role,
             } => {
                 let token = zeroize::Zeroizing::new(token);
                 log_in(
-                    Login::judge(&issuer, &token, app.as_ref(), secret, facts)?,
+                    Login::judge(
+                        &issuer,
+                        &token,
+                        (app.as_ref(), role.as_ref()),
+                        secret,
+                        facts,
+                    )?,
                     &key,
                     facts.view,
                 )?

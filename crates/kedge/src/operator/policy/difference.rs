@@ -318,25 +318,32 @@ impl Difference {
     ) -> Result<Mappings, Mistake> {
         let mistake = |index: usize, why| Mistake::new(&entry.mappings[index], why);
         for (index, mapping) in own.iter().enumerate().filter(|it| !old.contains(it.1)) {
-            if let Some(app) = mapping.app.as_ref().filter(|it| !apps.contains(it)) {
-                return Err(mistake(
-                    index,
-                    format!(
-                        "a file changes only its own apps' mappings, and it has no [apps.{app}]"
-                    ),
-                ));
-            }
+            let why = match &mapping.app {
+                Some(app) if apps.contains(app) => continue,
+                Some(app) => format!("it has no [apps.{app}]"),
+                None => {
+                    "one with {app} is every app's; give it in a file that names every app, or none"
+                        .into()
+                }
+            };
+            return Err(mistake(
+                index,
+                format!("a file changes only its own apps' mappings, and {why}"),
+            ));
         }
         let places = Vec::from_iter(
             (0..own.len()).filter(|at| own[*at].app.as_ref().is_none_or(|it| apps.contains(it))),
         );
         let mine = Mappings::from_iter(places.iter().map(|at| own[*at].clone()));
-        let all = old.with_team(apps, &mine).map_err(|(index, theirs)| {
-            mistake(
-                places[index],
-                format!("it would take clients from {theirs}, which is not this file's"),
-            )
-        })?;
+        let others = BTreeSet::from_iter(self.left_out.iter().map(String::as_str));
+        let all = old
+            .with_team((apps, &others), &mine)
+            .map_err(|(index, theirs)| {
+                mistake(
+                    places[index],
+                    format!("it would take clients from {theirs}, which is not this file's"),
+                )
+            })?;
         self.other_mappings
             .extend(all.without(own).iter().map(ToString::to_string));
         Ok(all)

@@ -113,6 +113,18 @@ impl Planner<'_> {
                 || duties.iter().all(|it| it.limits().is_none()),
             "this key was dismissed: give a limited duty to a new one, from `kedge delegate new`",
         )?;
+        let mut had = delegates.get(key).into_iter().flatten();
+        let is_narrower = |old: &Duty| {
+            duties
+                .iter()
+                .any(|it| it.limits().is_some() && it != old && old.covers(it))
+        };
+        if let Some(wider) = had.find(|it| is_narrower(it)) {
+            let why = format!(
+                "this key may already {wider}, and duties only add up: run `kedge delegate remove`, and give the narrower duty to a new key"
+            );
+            require(false, why)?;
+        }
         let given: usize = delegates.values().map(|it| it.len()).sum();
         require(
             !duties.is_empty() && given + duties.len() <= MAX_DUTIES,
