@@ -117,9 +117,11 @@ One file for each design decision: the problem, the options with their numbers, 
 - [HTTP/2's late bodies, the agent's wake-ups, and long reads](wake-ups-and-late-bodies.md)
 - [A lease for plain clients](a-lease-for-plain-clients.md)
 - [Checks without the leader](checks-without-the-leader.md)
+- [The floor of plain clients in a cut](the-floor-of-plain-clients.md)
 - [One caller through each interface](one-caller-through-each-interface.md)
 - [One function answers a request](one-way-for-a-request.md)
 - [What a fleet's request costs](a-fleets-request.md)
+- [Lightly loaded nodes, and a far read's wait](lightly-loaded-nodes.md)
 - [Winning back what the fixes cost](waits-for-memory.md)
 - [Reads wait as bytes, and marks wait for the next block](reads-wait-as-bytes.md)
 - [Many watches](many-watches.md)

@@ -41,3 +41,12 @@ A node that gets no answer tries the next replica, and soon one abroad. That is 
 | A stand counts as an answer | Not built. A replica that hears all but the leader would hold up reads |
 | Also send the question to the nearest replica that has lately stood | The slowest derive in Europe took 245 ms in the simulator. Its first stand takes 150 ms, and the node had left after 105 |
 | **Or else to the nearest that it has just given up on** | Kept |
+
+## What it gains
+`regions/plain-leader.toml` on six cores of a busy machine, in turns. Late requests of 43,309:
+
+| 0.6.0 | With stands |
+|---|---|
+| 275, 254, 242 | 0, 0, 0 |
+
+In the simulator the slowest derive in Europe now takes 160 ms, and in the leader's own region 181. New clients' first keys were not timed.

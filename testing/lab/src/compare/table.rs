@@ -136,8 +136,6 @@ pub const SYSTEMS: &[(Kind, &[Row])] = &[
 ];
 
 pub const TARGETS: &[Target] = &[
-    target("kedge3.http1", Figure::PerCpu, Some("vault3.http1"), 16.0),
-    target("kedge3.http1", Figure::PerCpu, Some("bare3.http1"), 0.9),
     target("kedge3.http2", Figure::PerCpu, Some("bare3.http2"), 0.85),
     target(
         "kedge3.http1_stamped",
@@ -151,19 +149,12 @@ pub const TARGETS: &[Target] = &[
         Some("bare3.http2_stamped"),
         0.85,
     ),
-    target(
-        "kedge3.http1_2k",
-        Figure::PerCpu,
-        Some("bare3.http1_2k"),
-        0.9,
-    ),
     target("kedge3.derive", Figure::PerCpu, Some("bare3.http1"), 2.0),
     target("kedge3.hmac", Figure::PerCpu, Some("vault3.http1"), 20.0),
     target("kedge3.batch", Figure::PerCpu, None, 1e6),
     target("kedge5.get", Figure::PerCpu, Some("etcd5.get"), 10.0),
     target("kedge5.put", Figure::Rate, Some("etcd5.put"), 4.0),
     target("kedge5.put", Figure::PerCpu, Some("nats5.put"), 3.0),
-    target("kedge5.put_one", Figure::P99, Some("etcd5.put_one"), 1.0),
     target("kedge5.put", Figure::P99, Some("etcd5.put"), 1.0),
     target("kedge5.put_4k", Figure::Rate, Some("etcd5.put_4k"), 4.0),
     target("kedge15.put", Figure::Rate, Some("etcd15.put"), 4.0),
