@@ -58,5 +58,5 @@ An order has a narrowest duty that allows it, and a key may give it if one of it
 A full duty brings back what a dismissed key had certified. A limited one must not, and a node can't tell the old certificates from the new. So a dismissed key gets none.
 
 ## What was tried on it
-The lives of rights draw `{role}`, choices, named apps, lists, teams' files and limited duties: 24 sequences, with 17,226 tries, did not differ from the manual. A keeper followed a real API server through a change of its signing key.
+The lives of rights draw `{role}`, choices, named apps, lists, teams' files and limited duties: 24 sequences did not differ from the manual, nor did 9 after the tester's finds were mended. They had missed those finds, since their model had the same rules, and they restore nothing. A keeper followed a real API server through a change of its signing key.
 The older model of HTTP's answers drew mappings that could never match, and now leaves those out.
