@@ -7,6 +7,7 @@ pub mod ledger;
 pub mod receipts;
 pub mod relay;
 pub mod sequencer;
+mod syncs;
 pub mod tail;
 pub mod unsaved;
 pub mod witnessed;
