@@ -142,6 +142,13 @@ fn writes_resume(nodes: usize, fate: Fate, seeds: u64, limit: Duration) -> Check
         println!("{nodes} nodes, seed {seed}, {fate:?}: {pause:?}");
         slowest = slowest.max(pause);
         (victims.iter()).for_each(|&it| world.machines[it].retired = true);
+        for region in 0..world.layout.regions {
+            // Its last member keeps a slot until another takes its place.
+            if (survivors.iter()).all(|&it| world.machines[it].region != region) {
+                let joiner = world.add_node_in(region);
+                world.boot(joiner);
+            }
+        }
         world.demand_progress(5 * SECOND)?;
     }
     require!(Progress, slowest <= limit, "writes paused for {slowest:?}");

@@ -21,8 +21,9 @@ use crate::{
 /// Three of five nodes go back to just after a write, and lose its record. The other two have written on for so long, and are off.
 /// The damage must come once the registry has dropped the block, and before its echo.
 fn lose_a_record(written_on: Duration) -> Checked<Stage> {
-    for twentieths in (4..12).rev() {
-        let mut stage = excused(5, 0)?;
+    let moments = |seed| (2..12).rev().map(move |it| (seed, it));
+    for (seed, twentieths) in (0..4).flat_map(moments) {
+        let mut stage = excused(5, seed)?;
         let world = &mut stage.world;
         world.run_for(2 * SECOND)?;
         let junk = Kind::Write(world.put("junk".into(), LARGE));
