@@ -44,6 +44,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Writes
 - [The relay tree](relay-tree.md)
 - [A shorter write](a-shorter-write.md)
+- [Two syncs at once](two-syncs-at-once.md)
 - [Writes in one round trip](writes-in-one-round-trip.md)
 - [One round trip from every region](a-write-from-every-region.md)
 - [What limits writes](the-sequencers-thread.md)
@@ -339,6 +340,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A killed node's trail passed for whole](bugs/a-killed-nodes-trail-passed-for-whole.md)
 - [A lab test failed now and then for a taken port](bugs/a-lab-test-took-the-other-labs-port.md)
 - [A large tail never landed over narrow links](bugs/a-large-tail-never-landed.md)
+- [Far regions lacked the end of a tail](bugs/far-regions-lacked-the-end-of-a-tail.md)
 - [A late KMS change undid a later one](bugs/a-late-kms-change-undid-a-later-one.md)
 - [A late `transit/restore` retired versions again](bugs/a-late-restore-retired-versions-again.md)
 - [A cache hid a write that applied after its 504](bugs/a-late-write-left-the-cache.md)

@@ -32,3 +32,24 @@ Otherwise the file follows the log, as before. No format changes.
 | with the registry carrying 1 MB, not 4 KB | 2.74, 2.57, 2.52 | 36.4, 33.0, 38.5 | 107, 102, 114 |
 
 So a lone write takes 0.75 of 0.6.0's time, and the file now costs nothing that can be measured. I had expected more from fewer syncs on the shared disk.
+
+## What is left
+The aim was 0.65, and twice and four times etcd's rates. With 1.5 and 3.4 times, all three are missed.
+
+One lone write, traced with `perf record -e sched:sched_waking` and the calls of `fdatasync`, in a development build on six cores of a busy machine:
+
+| µs | Until | Wake-ups |
+|---|---|---|
+| 430 | The sequencer has sent the block to the registry | 3 |
+| 1,600 | Three of five replicas have synced it, and the leader has said so. The nodes' ten syncs run meanwhile | 6 |
+| 470 | The sequencer has told the write's node | 2 |
+| 670 | That node has synced its mark | 2 |
+| 140 | The client has its answer | 2 |
+
+No step waits for one that it does not need. On the idle machine a sync takes 0.24 ms, and two at once 0.35, so the two that the promise needs are 0.7 of 2.5 ms.
+The rest is fifteen wake-ups, and fifteen syncs that share one disk. etcd needs one sync and about half of the wake-ups. To gain more, a step must go: the registry could tell the write's node directly, which would save one of the fifteen.
+
+With 384 in flight the rate is 384 over the wait, which has three syncs in a row where etcd's has one. [A RAM disk gained 30%](a-shorter-write.md), which would just reach twice etcd's rate, so no work on syncs can.
+The two other spacings may gain 7%, in opposite directions and within the range of the unchanged one, so neither was kept. Carrying loses. With 4,096 the sequencer's thread is the limit, as before.
+
+The extra job deals the simulator's seeds anew. That showed [a slow return from an outage](bugs/far-regions-lacked-the-end-of-a-tail.md), and two set-ups that had held by luck.

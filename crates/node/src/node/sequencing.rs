@@ -200,16 +200,17 @@ impl Node {
         (self.disk.ledger().filter(|_| !is_void).map(of)).unwrap_or_default()
     }
 
-    /// Those that propose its tail again, if it has one.
-    fn first_blocks(&mut self, term: u64) -> Vec<Block> {
+    /// Those that propose its tail again, if it has one, and the copies to send after them.
+    fn first_blocks(&mut self, term: u64) -> (Vec<Block>, Vec<Block>) {
         let (tail, view) = (self.tail(), &self.cx.view);
         match self.disk.ledger_mut() {
             Some(ledger) if view.format >= Format::V7 => {
-                let last = tail.copy_into(ledger, view);
-                Vec::from_iter(last.map(|it| tail::cap(&it, term, view.epoch)))
+                let copies = tail.copy_into(ledger, view);
+                let cap = copies.last().map(|it| tail::cap(it, term, view.epoch));
+                (Vec::from_iter(cap), tail::newest(copies))
             }
-            Some(ledger) => tail.in_term(term, view.epoch, &ledger.store),
-            None => Vec::new(),
+            Some(ledger) => (tail.in_term(term, view.epoch, &ledger.store), Vec::new()),
+            None => Default::default(),
         }
     }
 

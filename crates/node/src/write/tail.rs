@@ -4,7 +4,7 @@
 //! which, and either way their writes may apply. So its first sequencer proposes them again, before any other.
 //!
 //! From format 7 it first *copies* them into the branch's first term, which no sequencer gets. Every node makes the
-//! same copies, so those that have the blocks need none sent. The others fetch them, and keep what has landed however
+//! same copies, so those that have the blocks need none sent. The others get the newest unasked, fetch the rest, and keep what has landed however
 //! many terms that takes. The sequencer's own first block is an empty one on top, whose anchor covers them all.
 
 use std::{
@@ -25,6 +25,10 @@ use kedge_core::{
 use kedge_store::Store;
 
 use crate::write::ledger::Ledger;
+
+/// About what a busy cluster makes during one trip between regions.
+const NEWEST_BLOCKS: usize = 32;
+const NEWEST_BYTES: usize = 128 << 10;
 
 /// One chain from the head, lowest first, whose last block has effects.
 #[derive(Default)]
@@ -116,14 +120,32 @@ impl Tail {
         blocks
     }
 
-    /// Gives the ledger its copies, and returns the last. Each new term takes them from there, but not from the store.
-    pub fn copy_into(self, ledger: &mut Ledger, view: &View) -> Option<Block> {
-        let branch = view.branches.last()?;
+    /// Gives the ledger its copies, and returns them. Each new term takes them from there, but not from the store.
+    pub fn copy_into(self, ledger: &mut Ledger, view: &View) -> Vec<Block> {
+        let Some(branch) = view.branches.last() else {
+            return Vec::new();
+        };
         // † With anything of the present term or view in them, each term would start from nothing.
         let copies = self.in_term(branch.term, branch.epoch, &ledger.store);
         copies.iter().for_each(|it| ledger.add(it.clone()));
-        copies.last().cloned()
+        copies
     }
+}
+
+/// The copies that other regions probably lack: they heard of the cold start while the originals were on their way.
+pub(crate) fn newest(mut copies: Vec<Block>) -> Vec<Block> {
+    let mut bytes = 0;
+    let fits = |it: &&Block| {
+        bytes += it.bytes().len();
+        bytes <= NEWEST_BYTES
+    };
+    let count = copies
+        .iter()
+        .rev()
+        .take(NEWEST_BLOCKS)
+        .take_while(fits)
+        .count();
+    copies.split_off(copies.len() - count)
 }
 
 /// The empty block with which a sequencer takes up the copies.

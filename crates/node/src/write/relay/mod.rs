@@ -122,7 +122,9 @@ impl Relay {
             let is_far = seat.is_some_and(|it| cx.view.slots[&it].region != cx.region);
             self.hub = is_far.then(Hub::default);
         }
-        if let Some((hub, block)) = self.hub.as_mut().zip(spread.block.as_ref()) {
+        // A tail's copies count only with the block on top of them.
+        let block = (spread.block.as_ref()).filter(|it| it.header().term == spread.term);
+        if let Some((hub, block)) = self.hub.as_mut().zip(block) {
             hub.on_block(block);
         }
         if !is_usual {

@@ -66,7 +66,9 @@ pub(crate) struct Sequencer {
     draft: Draft,
     /// What it has yet to send of the [tail](crate::write::tail) that it began with.
     tail: VecDeque<Block>,
-    /// Where that ends, until it is applied. Only then can any write be decided.
+    /// The tail's last copies, which follow the block that takes them up. They are no part of the flight.
+    newest_copies: VecDeque<Block>,
+    /// Where the tail ends, until it is applied. Only then can any write be decided.
     tail_end: Option<u64>,
     linger: Linger,
     packing: Packing,
@@ -108,6 +110,7 @@ impl Sequencer {
             term: stamp.term,
             draft: draft_from(base, stamp.term, secret, receipts, cx),
             tail: VecDeque::new(),
+            newest_copies: VecDeque::new(),
             tail_end: None,
             linger: Linger::default(),
             packing: Packing::new(base),
@@ -127,7 +130,8 @@ impl Sequencer {
         }
     }
 
-    pub fn begin_with(&mut self, tail: Vec<Block>) {
+    pub fn begin_with(&mut self, (tail, newest_copies): (Vec<Block>, Vec<Block>)) {
+        self.newest_copies = newest_copies.into();
         if let Some(end) = tail.last().map(|it| it.head().height) {
             tracing::info!(
                 end,
@@ -218,6 +222,9 @@ impl Sequencer {
     ) -> Option<Spread> {
         if self.copy.is_some() {
             return self.copy.take();
+        }
+        if let Some(copy) = self.newest_copies.pop_front_if(|_| self.tail.is_empty()) {
+            return Some(self.news(Some(copy), 0));
         }
         let landed = self.anchoring.recorded.min(self.applied);
         while let Some(block) = self

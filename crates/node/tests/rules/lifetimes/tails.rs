@@ -1,5 +1,7 @@
 //! Writes that a node has stored above the head of a registry that starts cold.
 
+use std::collections::BTreeSet;
+
 use kedge_core::{format::Format, session::Reach};
 
 use super::*;
@@ -180,20 +182,40 @@ fn it_tells_of_a_block_that_only_its_older_state_makes_seem_too_late() {
 }
 
 #[test]
-fn each_term_sends_only_an_empty_block_on_the_same_copies() {
+fn each_term_sends_an_empty_block_on_the_same_copies_and_only_the_newest_of_those() {
     let mut scene = Scene::new();
     scene.run();
-    let [_, last] = ["first", "last"].map(|it| scene.store(put(it, None)));
+    let stored = Vec::from_iter((0..40).map(|it| scene.store(put(&format!("n{it}"), None))));
+    let last = stored.last().unwrap();
+    // The term's own blocks, and the heights of the copies.
+    let take_sent = |scene: &mut Scene| {
+        let blocks = scene.script.sent().filter_map(|(_, it)| match it {
+            Message::Spread(spread) => spread.block.clone(),
+            _ => None,
+        });
+        let branch = scene.script.view.branches.0[0].term;
+        let (copies, mut own): (Vec<_>, Vec<_>) = blocks.partition(|it| it.header().term == branch);
+        own.retain(|it| it.header().term == scene.script.stamp.term);
+        scene.script.outputs.clear();
+        assert!(own.iter().all(|it| it.is_empty()));
+        let heights = BTreeSet::from_iter(copies.iter().map(|it| it.head().height));
+        assert!(
+            heights
+                .into_iter()
+                .eq(last.head().height - 31..=last.head().height)
+        );
+        own.pop().unwrap()
+    };
     scene.lead_after_a_cold_start(START);
-    let cap = scene.script.last_block().unwrap();
+    let cap = take_sent(&mut scene);
     assert_eq!(cap.header().version, last.header().version);
     scene.script.change_policy(PolicyChange::MinNodes(2));
     scene.script.confirm();
     scene.script.begin_term(ME);
-    let next = scene.script.last_block().unwrap();
-    assert!(cap.is_empty() && next.is_empty() && next.header().term > cap.header().term);
+    let next = take_sent(&mut scene);
+    assert!(next.header().term > cap.header().term);
     assert_eq!(next.header().parent, cap.header().parent);
-    assert!(scene.keeps(&last));
+    assert!(scene.keeps(last));
 }
 
 #[test]
