@@ -54,3 +54,7 @@ The waits are those of the second run's last 20 s. The cores are those of the fi
 | **More work: going home** | When the killed region returned, its 83,000 clients dialled within 6 s, and about 8,500 requests were late on sound machines |
 
 So the servers mostly wait, and they carry twice the target. What is late is the tail: slow machines, and work that gathers at one. Needless work makes it worse: a client made 6.9 handshakes and was given 1.75 certificates, and 140 million requests came with 38 million renewals and 8 million pings.
+
+## The next questions
+Since then sessions and logins open in datagrams, a login goes to the replica that has time, and clients hedge and go home otherwise. The rig had a tenth of the real late requests at a fault's start, so it can't say what those gain.
+That takes the same machines again, for one run with the region cut off and one with it killed. Load machines whose hosts withhold most in a short trial beforehand are left out.
