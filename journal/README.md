@@ -843,6 +843,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The order of two CAs' revocations decided whether one revived the other](bugs/the-order-of-two-revocations-decided.md)
 - [The test of slow readers needed a fast machine](bugs/the-slow-readers-test-needed-a-fast-machine.md)
 - [Three errors of the lab](bugs/three-errors-of-the-lab.md)
+- [Admins whose set was only signed could take office](bugs/a-set-that-was-only-signed-took-office.md)
 - [New admins' line travelled without its receipt](bugs/a-line-travelled-without-its-receipt.md)
 - [Three known issues of access that are limits](bugs/three-limits-of-access.md)
 - [Three more bugs where two interfaces meet on one secret](bugs/three-more-where-interfaces-meet.md)

@@ -5,7 +5,7 @@ Each time that the list of losses was about to be empty, a review or a tester ad
 ## Take these first
 1. **[Slots on duty](slots-on-duty.md) narrow the guarantee.** Two of five replicas that run on behind a cut can take in a third with no cold start, and so with no roll call. It needs most slots to be rolled back or declared dead, but 0.6.0 refused there. An untried lead: let a group that lacks most of its slots' processes admit none without a cold start's branch. Or take the duty out.
 2. Done: [the rules that had lost their tests](bugs/later-rules-masked-mutations.md#seven-more).
-3. An ended [Vault token](../docs/vault-port.md) works again if most replicas go back by a moment, and a set of admins that was only signed can `recover`. Both are known issues.
+3. An ended [Vault token](../docs/vault-port.md) works again if most replicas go back by a moment. That is a known issue.
 4. Give [the witnesses](an-outside-witness.md) to a tester. They are also the only sound way that is left to restart a second region with no admin and no excuse.
 5. Trace why the mends for [a lost region](a-region-goes.md) can hold a client's reads for good, and land them.
 6. Then the speed work. For a lone write, one design is reasoned and not built: run the mark file's sync beside the log's, and end the sync when both have. Acks then still cover the file, which they don't if it has a job of its own.

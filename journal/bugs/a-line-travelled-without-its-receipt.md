@@ -38,4 +38,4 @@ The simulator's heirs get their line even if the order had no answer, which the 
 ## What a tester found
 - **A host could spoil receipts.** A replica passed on its folder's receipts unchecked, and the command kept them in place of its own. One flipped bit took an admin's receipt away, and 12,000 false ones made her profile too large to read. A replica now verifies them as it starts. Its code is trusted, so the command need not do so again.
 - **The oracle excused itself,** since a registry that sent no receipt left the heirs without one. It now demands one with each finished `admin set`.
-- **That `recover` needs no receipt is a choice, and no limit.** It keeps admins of format 6 from being locked out, and lets a set that was only signed take office. That is a known issue.
+- **That `recover` needs no receipt is a choice, and no limit.** It keeps admins of format 6 from being locked out, and lets a set that was only signed take office. That is [mended](a-set-that-was-only-signed-took-office.md).

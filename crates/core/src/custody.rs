@@ -58,6 +58,9 @@ pub struct Custody {
     pub renewals_ended: Option<Standing>,
     #[serde(with = "crate::format::since_7")]
     pub witnesses: Witnesses,
+    /// From format 7: each new admin set [awaits its order](AdminSet::awaits_order).
+    #[serde(with = "crate::format::since_7")]
+    pub sets_await_orders: bool,
 }
 
 /// How long a certificate can outlast its certifier: the default lifetime, so that the usual ones run their course.

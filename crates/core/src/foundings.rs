@@ -140,14 +140,18 @@ impl View {
             keys,
             threshold,
             founding: self.policy.custody.founding,
+            awaits_order: self.policy.custody.sets_await_orders,
         }
     }
 }
 
 impl Policy {
     /// Whether this line of sets, after the trust root's, ends in the present admins or in their heirs.
-    pub fn obeys<'a>(&self, line: impl IntoIterator<Item = &'a AdminSet>) -> bool {
-        leads_to_heirs(&self.successions, self.custody.founding, line)
+    pub fn obeys<'a>(&self, line: impl IntoIterator<Item = &'a AdminSet> + Clone) -> bool {
+        let mut unknown = line.clone().into_iter().skip(self.successions.len());
+        // † A set from before the raise needs no receipt, and this history has not carried it out.
+        let has_receipts = !self.custody.sets_await_orders || unknown.all(|it| it.awaits_order);
+        has_receipts && leads_to_heirs(&self.successions, self.custody.founding, line)
     }
 }
 
@@ -170,6 +174,6 @@ pub fn extends(line: &[Succession], start: &[Succession]) -> bool {
     leads_to_heirs(start, 0, sets(line))
 }
 
-pub fn sets(line: &[Succession]) -> impl Iterator<Item = &AdminSet> {
+pub fn sets(line: &[Succession]) -> impl Iterator<Item = &AdminSet> + Clone {
     line.iter().map(|it| &it.admins)
 }

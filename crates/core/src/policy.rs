@@ -363,6 +363,7 @@ impl Policy {
             excuses_absent: false,
             vault: None,
         };
+        policy.custody.edit().sets_await_orders = root.charter.format >= crate::format::Format::V7;
         let ca = ClientCa::new(root.client_ca.clone(), UriScheme::Native);
         policy.apply(PolicyChange::AddClientCa(ca));
         policy

@@ -107,6 +107,7 @@ impl TrustRoot {
         Self {
             admins: AdminSet {
                 disowns: false,
+                awaits_order: false,
                 generation: 0,
                 keys: Vec::new(),
                 threshold: 1,
@@ -133,9 +134,19 @@ impl TrustRoot {
                 return Err(NotEndorsed::BrokenSuccession);
             }
             admins.check(&self.cluster(), &next.admins, &next.signatures)?;
+            let receipt = next.signatures.get(&self.registry);
+            // † Whoever adds the last signature has the set, also if it is never carried out.
+            if next.admins.awaits_order && !self.is_receipt(receipt, &next.admins) {
+                return Err(NotEndorsed::NeverInOffice);
+            }
             admins = &next.admins;
         }
         Ok(admins)
+    }
+
+    pub fn is_receipt(&self, signature: Option<&Signature>, admins: &AdminSet) -> bool {
+        let (cluster, statement) = (self.cluster(), InOffice(admins.hash()));
+        signature.is_some_and(|it| it.verify(&self.registry, &cluster, &statement).is_ok())
     }
 
     /// Whether papers that were signed for an earlier set can pass for those of the last of these.
@@ -151,11 +162,12 @@ impl TrustRoot {
         admins.generation < FIRST_BINDING_GENERATION && earlier.any(could_sign)
     }
 
-    /// Drops each signature that is not by one of the admins before. Anyone can add such entries.
+    /// Drops each signature that is neither a receipt nor by one of the admins before. Anyone can add such entries.
     pub fn trim(&self, successions: &mut [Succession]) {
         let mut before = &self.admins;
         for Succession { admins, signatures } in successions {
-            signatures.retain(|key, _| before.keys.contains(key));
+            let is_receipt = |key: &PublicKey| admins.awaits_order && *key == self.registry;
+            signatures.retain(|key, _| before.keys.contains(key) || is_receipt(key));
             before = admins;
         }
     }
@@ -187,6 +199,9 @@ pub struct AdminSet {
     /// Whether what the admins whom it leaves out have certified ends at once.
     #[serde(with = "crate::format::since_6")]
     pub disowns: bool,
+    /// It counts only with its [receipt](InOffice) among its signatures.
+    #[serde(with = "crate::format::since_7")]
+    pub awaits_order: bool,
 }
 
 impl std::fmt::Display for AdminSet {
@@ -201,6 +216,14 @@ impl std::fmt::Display for AdminSet {
 
 impl Statement for AdminSet {
     const LABEL: &'static str = "kedge admin set";
+}
+
+/// The registry's receipt: the admin set of this hash was carried out.
+#[derive(Serialize)]
+struct InOffice(Hash);
+
+impl Statement for InOffice {
+    const LABEL: &'static str = "kedge admins in office";
 }
 
 pub type Signatures = BTreeMap<PublicKey, Signature>;
@@ -282,12 +305,24 @@ pub struct Succession {
     pub signatures: Signatures,
 }
 
+impl Succession {
+    /// As lines have it once it is carried out. `registry` is the trust root's key.
+    pub fn with_receipt(mut self, registry: PublicKey, receipt: Signature) -> Self {
+        if self.admins.awaits_order {
+            self.signatures.insert(registry, receipt);
+        }
+        self
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum NotEndorsed {
     #[error("{signed} of this cluster's admins signed it, and {needed} must")]
     TooFewSigners { signed: usize, needed: usize },
     #[error("its admin sets do not follow one another")]
     BrokenSuccession,
+    #[error("one of its admin sets was signed, and never carried out")]
+    NeverInOffice,
 }
 
 /// A statement that the admins signed, with the successions that lead to them from the trust root,
@@ -356,6 +391,11 @@ pub struct RegistryRoot(SecretKey);
 const ROOT_BINDING: &[u8] = b"kedge registry root";
 
 impl RegistryRoot {
+    /// Nobody may see it before these admins are in office.
+    pub fn receipt(&self, admins: &AdminSet, cluster: &ClusterId) -> Signature {
+        (self.signing_key()).signature(cluster, &InOffice(admins.hash()))
+    }
+
     pub fn random(rng: &mut impl CryptoRng) -> Self {
         Self(SecretKey::random(rng))
     }

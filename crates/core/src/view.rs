@@ -382,6 +382,12 @@ impl View {
             // Never 0, so that each later admin set shows a registry that it has forgotten the raise.
             Arc::make_mut(&mut self.policy).custody.edit().founding = self.founding().max(1);
         }
+        if self.format < Format::V7 && format >= Format::V7 {
+            Arc::make_mut(&mut self.policy)
+                .custody
+                .edit()
+                .sets_await_orders = true;
+        }
         self.format = self.format.max(format);
     }
 

@@ -222,6 +222,7 @@ fn admin_set(generation: u32, keys: [u8; 2]) -> AdminSet {
         threshold: 2,
         founding: 0,
         disowns: false,
+        awaits_order: false,
     }
 }
 

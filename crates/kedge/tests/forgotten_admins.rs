@@ -9,8 +9,7 @@ use crate::common::{
 };
 
 /// The only admin hands over to a new key, whose profile is in her folder. A copy from before lies in `elsewhere`.
-fn handed_over() -> Cluster {
-    let mut cluster = Cluster::start();
+fn handed_over(mut cluster: Cluster) -> Cluster {
     while_stopped(&mut cluster, copy);
     cluster.await_safe();
     let out = next(&cluster);
@@ -40,7 +39,7 @@ fn revokes(cluster: &Cluster, profile: PathBuf, thief: &str) {
 
 #[test]
 fn a_new_admin_who_has_run_no_command_revokes_after_a_rollback_of_every_server() {
-    let mut cluster = handed_over();
+    let mut cluster = handed_over(Cluster::start());
     while_stopped(&mut cluster, put_back);
     revokes(&cluster, next(&cluster), "first");
     // That has put her line into the profile, which then needs no folder.
@@ -50,10 +49,19 @@ fn a_new_admin_who_has_run_no_command_revokes_after_a_rollback_of_every_server()
 
 #[test]
 fn a_new_admin_whose_profile_knows_nothing_revokes_if_the_replicas_folders_remember() {
-    let mut cluster = handed_over();
+    let mut cluster = handed_over(Cluster::start());
     while_stopped(&mut cluster, |folder, old| {
         put_back(&folder.join("data"), &old.join("data"));
         (0..3).for_each(|slot| _ = fs::remove_file(folder.join(format!("reached-{slot}"))));
     });
+    revokes(&cluster, elsewhere(&cluster), "thief");
+}
+
+#[test]
+fn at_format_6_a_copy_of_her_profile_has_the_receipt_beside_her_line() {
+    let mut cluster = handed_over(crate::outdated::at_format_6());
+    kedge(next(&cluster)).args(["admin", "list"]).run().ok();
+    fs::copy(next(&cluster), elsewhere(&cluster)).unwrap();
+    while_stopped(&mut cluster, put_back);
     revokes(&cluster, elsewhere(&cluster), "thief");
 }

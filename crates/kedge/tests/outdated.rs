@@ -82,7 +82,7 @@ impl OldClient {
     }
 }
 
-fn at_format_6() -> Cluster {
+pub fn at_format_6() -> Cluster {
     let cluster = archive::open(&archive::archives().join("0.6.0.tar.gz"));
     assert_eq!(cluster.status()["format"], 6);
     wait_until("the registry to hear of each server's release", || {

@@ -20,7 +20,7 @@ use kedge_core::{
     foundings::sets,
     ids::{Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::Caller,
-    trust::{Endorsed, Succession},
+    trust::{AdminSet, Endorsed, Succession},
     wire,
 };
 pub(crate) use shelf::Shelf;
@@ -215,6 +215,12 @@ impl Registry {
         let view = &self.state().view;
         let mut signed = SignedOrder::verify(&endorsed, &self.trust, view.format);
         signed.rosters = rosters;
+        if let Action::ReplaceAdmins(next) = &signed.order.action
+            && next.admins.awaits_order
+        {
+            let receipt = self.root.receipt(&next.admins, &self.cluster());
+            signed.succession = Some(next.clone().with_receipt(self.trust.registry, receipt));
+        }
         if !view.policy.admins.keys.contains(&session.admin)
             && let Some(line) = self.line_of_heir(session)
         {
@@ -454,8 +460,8 @@ impl Registry {
         claims.into_iter().any(|(line, receipts)| {
             let mut forgotten = line.iter().skip(known).map(|it| &it.admins);
             // † Also for the folder's line, since its host can put any signed set there.
-            self.is_heir(key, line)
-                && forgotten.any(|it| it.keys.contains(key) && receipts.show(it, &self.trust))
+            let has_receipt = |it: &AdminSet| it.awaits_order || receipts.show(it, &self.trust);
+            self.is_heir(key, line) && forgotten.any(|it| it.keys.contains(key) && has_receipt(it))
         })
     }
 

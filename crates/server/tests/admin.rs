@@ -31,6 +31,7 @@ fn cluster() -> (SigningKey, TrustRoot) {
             threshold: 1,
             founding: 0,
             disowns: false,
+            awaits_order: false,
         },
         authority: key.public(),
         registry: key.public(),

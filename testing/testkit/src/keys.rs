@@ -41,6 +41,7 @@ impl Keys {
                 threshold: 2,
                 founding: 0,
                 disowns: false,
+                awaits_order: false,
             },
             authority: key("authority", 0).public(),
             registry: root.signing_key().public(),
@@ -56,6 +57,12 @@ impl Keys {
             admins,
             successions: Vec::new(),
         }
+    }
+
+    /// As lines have it once the registry has carried it out.
+    pub fn with_receipt(&self, signed: Succession) -> Succession {
+        let receipt = self.root.receipt(&signed.admins, &self.trust.cluster());
+        signed.with_receipt(self.trust.registry, receipt)
     }
 
     pub fn endorse<T: Statement>(&self, statement: T) -> Endorsed<T> {

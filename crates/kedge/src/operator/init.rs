@@ -205,6 +205,7 @@ impl Shape {
                 threshold: self.threshold,
                 founding: 0,
                 disowns: false,
+                awaits_order: false,
             },
             authority: SigningKey::from_seed(&authority.0).public(),
             registry: root.signing_key().public(),

@@ -45,6 +45,7 @@ fn the_registry_cannot_name_who_opens_a_backup() {
         keys: thief.clone(),
         founding: 0,
         disowns: false,
+        awaits_order: false,
         threshold: 1,
     };
     let signed =

@@ -94,7 +94,12 @@ impl Logbook {
         // Under one founding, a registry with fewer changes has only forgotten the rest.
         let has_it = |it: &Line| it.founding >= founding && extends(&it.successions, successions);
         let line = match self.lines.iter().rposition(has_it) {
-            Some(known) => self.lines.remove(known),
+            Some(known) => {
+                let mut line = self.lines.remove(known);
+                // The same sets, whose signatures may have lacked a receipt.
+                line.successions[..successions.len()].clone_from_slice(successions);
+                line
+            }
             None => Line {
                 founding,
                 successions: successions.to_vec(),
@@ -237,6 +242,7 @@ mod tests {
                 threshold: 1,
                 founding: 0,
                 disowns: false,
+                awaits_order: true,
             },
             signatures: Default::default(),
         };

@@ -1,12 +1,12 @@
 //! The registry's word that an `admin set` was carried out. Its signatures show only that it could have been.
 //!
-//! Whatever tells of new admins brings their receipt too: the order's answer, a status, a profile and a replica's folder.
-//! So a registry that has forgotten them need take nobody's word.
+//! From format 7 a line has its receipts within it. An earlier set's travels beside it: in a status, a profile and a
+//! replica's folder.
 
 use std::collections::BTreeMap;
 
 use kedge_core::{
-    crypto::{Signature, Statement},
+    crypto::Signature,
     ids::{ClusterId, Hash},
     trust::{AdminSet, RegistryRoot, Succession, TrustRoot},
 };
@@ -16,20 +16,15 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipts(BTreeMap<Hash, Signature>);
 
-#[derive(Serialize)]
-struct InOffice(Hash);
-
-impl Statement for InOffice {
-    const LABEL: &'static str = "kedge admins in office";
-}
-
 impl Receipts {
     /// For the last of these. The trust root's admins need none, since no registry forgets them.
     pub(crate) fn of(line: &[Succession], root: &RegistryRoot, cluster: &ClusterId) -> Self {
-        let sign = |set| (set, root.signing_key().signature(cluster, &InOffice(set)));
-        Self(BTreeMap::from_iter(
-            line.last().map(|it| sign(it.admins.hash())),
-        ))
+        let last = line.last().map(|it| &it.admins);
+        Self(
+            last.map(|it| (it.hash(), root.receipt(it, cluster)))
+                .into_iter()
+                .collect(),
+        )
     }
 
     pub fn include(&mut self, other: &Self) {
@@ -44,8 +39,14 @@ impl Receipts {
     }
 
     pub fn show(&self, admins: &AdminSet, trust: &TrustRoot) -> bool {
-        let (set, cluster) = (admins.hash(), trust.cluster());
-        (self.0.get(&set))
-            .is_some_and(|it| it.verify(&trust.registry, &cluster, &InOffice(set)).is_ok())
+        trust.is_receipt(self.0.get(&admins.hash()), admins)
+    }
+
+    /// What follows the signers' line once the registry has carried it out.
+    pub fn complete(&self, signed: Succession, trust: &TrustRoot) -> Option<Succession> {
+        match self.0.get(&signed.admins.hash()) {
+            Some(receipt) => Some(signed.with_receipt(trust.registry, *receipt)),
+            None => Some(signed).filter(|it| !it.admins.awaits_order),
+        }
     }
 }

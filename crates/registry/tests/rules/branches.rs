@@ -253,8 +253,9 @@ fn a_former_admins_orders_do_not_outlast_a_recovery() {
 
 #[test]
 fn new_admins_revoke_on_a_registry_that_has_forgotten_them() {
-    for nodes_go_back in [0, 3] {
-        let mut world = with_app(3);
+    let cases = [0, 3].map(|it| crate::trust::at_each_format().map(|world| (it, world)));
+    for (nodes_go_back, mut world) in cases.into_iter().flatten() {
+        world.must(create(&["pay"]));
         world.excuse_the_absent();
         write_up_to(&mut world, 10);
         let old = snapshot(&world);
@@ -266,6 +267,9 @@ fn new_admins_revoke_on_a_registry_that_has_forgotten_them() {
             // They bear the registry out, so only a receipt shows that these admins took office.
             write_up_to(&mut world, 0);
             world.receipts = Default::default();
+        }
+        // From format 7 it is within their line.
+        if nodes_go_back > 0 && world.view().format < Format::V7 {
             world.must_refuse(
                 Action::Revoke(instance("thief")),
                 "run `kedge recover` first",
@@ -612,7 +616,10 @@ fn rival_admins(sets: usize) -> World {
         let signatures = (world.keys.sign(admins.clone(), &world.keys.admins)).signatures;
         let succession = Succession { signatures, admins };
         world.must(Action::ReplaceAdmins(succession.clone()));
-        world.keys.successions.push(succession);
+        world
+            .keys
+            .successions
+            .push(world.keys.with_receipt(succession));
         world.run(500);
     }
     world
@@ -904,7 +911,7 @@ fn an_admin_who_is_being_left_out_cannot_prolong_a_probation() {
     let same = disks(&world);
     restart_from(&mut world, same);
     let mut admins = world.view().policy.admins.clone();
-    admins.generation = admins.next_generation(Format::OLDEST);
+    (admins.generation, admins.awaits_order) = (admins.next_generation(Format::OLDEST), true);
     let thief = world.keys.admins.last().unwrap().clone();
     admins.keys.retain(|it| *it != thief.public());
     admins.threshold = 1;

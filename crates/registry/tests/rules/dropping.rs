@@ -321,7 +321,9 @@ fn a_node_that_only_another_history_has_dropped_does_not_return_on_old_papers() 
     world.run(2000);
     let handover = world.keys.successions.pop().unwrap();
     go_back(&mut world, &old, 0..4);
-    world.must(Action::ReplaceAdmins(handover.clone()));
+    let mut signed = handover.clone();
+    signed.signatures.remove(&world.keys.trust.registry);
+    world.must(Action::ReplaceAdmins(signed));
     world.keys.successions.push(handover);
     world.until(70_000, |it| it.members() == 4);
 

@@ -451,28 +451,26 @@ fn heirs_revoke_and_take_office_on_an_empty_registry_that_has_forgotten_the_rais
 
 #[test]
 fn heirs_whom_no_server_knew_keep_what_their_predecessors_revoked_meanwhile() {
-    let mut world = World::at_format(5, Format::OLDEST).with_members(3);
-    world.must(create(&["pay"]));
-    write_up_to(&mut world, 10);
-    let (old, former) = (snapshot(&world), world.keys.admins.clone());
-    replace_admins(&mut world);
-    let heirs = (world.keys.admins.clone(), world.keys.successions.clone());
-    (world.keys.admins, world.keys.successions) = (former, Vec::new());
-    go_back(&mut world, &old, 0..3);
-    write_up_to(&mut world, 10);
-    // Nor does a raise give them up.
-    world.must(Action::RaiseFormat(Format::NEWEST));
-    write_up_to(&mut world, 10);
-    let raised = snapshot(&world);
-    go_back(&mut world, &raised, 0..0);
-    world.must(Action::Revoke(instance("thief")));
-    (world.keys.admins, world.keys.successions) = heirs;
-    let order = world.recovery(|_| {});
-    world.submit(&order, 3);
-    (0..3).for_each(|node| drop(world.reboot(node)));
-    await_done(&mut world, &order);
-    assert_eq!(world.view().policy.successions, world.keys.successions);
-    assert!(!admits(&world, "thief") && admits(&world, "web"));
+    for mut world in crate::trust::at_each_format() {
+        world.must(create(&["pay"]));
+        write_up_to(&mut world, 10);
+        let (old, former) = (snapshot(&world), world.keys.admins.clone());
+        replace_admins(&mut world);
+        let heirs = (world.keys.admins.clone(), world.keys.successions.clone());
+        (world.keys.admins, world.keys.successions) = (former, Vec::new());
+        go_back(&mut world, &old, 0..3);
+        write_up_to(&mut world, 10);
+        let later = snapshot(&world);
+        go_back(&mut world, &later, 0..0);
+        world.must(Action::Revoke(instance("thief")));
+        (world.keys.admins, world.keys.successions) = heirs;
+        let order = world.recovery(|_| {});
+        world.submit(&order, 3);
+        (0..3).for_each(|node| drop(world.reboot(node)));
+        await_done(&mut world, &order);
+        assert_eq!(world.view().policy.successions, world.keys.successions);
+        assert!(!admits(&world, "thief") && admits(&world, "web"));
+    }
 }
 
 #[test]
@@ -574,7 +572,7 @@ fn an_admin_whose_likeliest_line_was_too_old_signs_for_the_longest_next() {
         0,
         status.challenge,
     );
-    assert_eq!(next.successions, line);
+    assert_eq!(next.successions, line.map(|it| world.keys.with_receipt(it)));
 }
 
 #[test]

@@ -55,7 +55,7 @@ fn an_admin_set_that_was_given_up_orders_no_recovery_and_names_no_heirs_who_coul
             let mut admins = line[0].admins.clone();
             (admins.generation, admins.founding) = (admins.generation + 1, u64::MAX);
             let signatures = world.keys.sign(admins.clone(), &keys).signatures;
-            line.push(Succession { signatures, admins });
+            line.push(world.keys.with_receipt(Succession { signatures, admins }));
         }
         let order = world.recovery(|it| it.accept_loss = true).statement;
         assert!(is_refused(&mut world, order, (keys, line)));

@@ -26,7 +26,8 @@ pub fn replace_admins(world: &mut World) {
     );
     world.must_refuse(Action::ReplaceAdmins(weak), "signed the new admin set");
     world.must(Action::ReplaceAdmins(good.clone()));
-    (world.keys.admins, world.keys.successions) = (vec![heir], vec![good]);
+    let done = world.receipts.complete(good, &world.keys.trust).unwrap();
+    (world.keys.admins, world.keys.successions) = (vec![heir], vec![done]);
 }
 
 #[test]

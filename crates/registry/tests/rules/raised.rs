@@ -53,6 +53,7 @@ fn a_raise_whose_last_signer_leaves_out_the_admins_lets_no_new_node_in() {
     let admins = AdminSet {
         founding: 0,
         disowns: false,
+        awaits_order: false,
         generation: 1,
         keys,
         threshold: 2,

@@ -43,6 +43,10 @@ pub fn succession(world: &World, keys: Vec<PublicKey>) -> Succession {
     Succession { admins, signatures }
 }
 
+pub fn at_each_format() -> [World; 2] {
+    [Format::OLDEST, Format::NEWEST].map(|it| World::at_format(5, it).with_members(3))
+}
+
 fn first_two(world: &World) -> Vec<PublicKey> {
     Vec::from_iter(world.keys.admins[..2].iter().map(SigningKey::public))
 }
@@ -51,7 +55,7 @@ pub fn leave_out_the_third(world: &mut World) {
     let next = succession(world, first_two(world));
     world.must(Action::ReplaceAdmins(next.clone()));
     world.keys.admins.truncate(2);
-    world.keys.successions.push(next);
+    world.keys.successions.push(world.keys.with_receipt(next));
 }
 
 fn issuer(world: &World, number: usize) -> Endorsed<Issuer> {
@@ -595,71 +599,76 @@ fn a_registry_takes_no_revocation_from_admins_who_were_only_proposed() {
 
 #[test]
 fn admins_whose_set_was_signed_and_never_carried_out_neither_revoke_nor_audit() {
-    let mut world = World::serving(3);
-    let heirs = vec![key("heir", 0), key("heir", 1)];
-    let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
-    let order = world.draft(Action::Revoke(Revocation::Node(NodeId([1; 16]))));
-    (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
-    for answer in [
-        world.submit(&world.keys.endorse(order), 5),
-        world.call(Call::Audit(Vec::new())),
-        world.call(Call::Actions),
-    ] {
-        assert!(matches!(answer, Answer::Refused(why) if why == NOT_IN_OFFICE));
+    for mut world in at_each_format() {
+        let heirs = vec![key("heir", 0), key("heir", 1)];
+        let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
+        let order = world.draft(Action::Revoke(Revocation::Node(NodeId([1; 16]))));
+        (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
+        for answer in [
+            world.submit(&world.keys.endorse(order), 5),
+            world.call(Call::Audit(Vec::new())),
+            world.call(Call::Actions),
+        ] {
+            let is_right = |why: &str| [NOT_IN_OFFICE, NO_ADMIN].contains(&why);
+            assert!(matches!(answer, Answer::Refused(why) if is_right(&why)));
+        }
+        assert!(world.view().policy.banned_platforms.is_empty());
     }
-    assert!(world.view().policy.banned_platforms.is_empty());
 }
 
 #[test]
 fn admins_whose_set_was_only_signed_revoke_nobody_during_a_cold_start() {
-    let mut world = World::serving(3);
-    let heirs = vec![key("heir", 0), key("heir", 1)];
-    let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
-    world.stop_nodes(0..3);
-    crate::time::restart(&mut world);
-    let order = world.draft(Action::Revoke(Revocation::Node(NodeId([1; 16]))));
-    (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
-    world.submit(&world.keys.endorse(order), 5);
-    let banned = &world.view().policy.banned_platforms;
-    assert!(banned.is_empty(), "one who never took office revokes");
+    for mut world in at_each_format() {
+        let heirs = vec![key("heir", 0), key("heir", 1)];
+        let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
+        world.stop_nodes(0..3);
+        crate::time::restart(&mut world);
+        let order = world.draft(Action::Revoke(Revocation::Node(NodeId([1; 16]))));
+        (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
+        world.submit(&world.keys.endorse(order), 5);
+        let banned = &world.view().policy.banned_platforms;
+        assert!(banned.is_empty(), "one who never took office revokes");
+    }
 }
 
 #[test]
 fn admins_whose_set_was_only_signed_get_no_audit_keys_during_a_recovery() {
-    let mut world = World::serving(3);
-    let heirs = vec![key("heir", 0), key("heir", 1)];
-    let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
-    let node = world.nodes[0].id();
-    world.stop_nodes(0..3);
-    let recovery = world.recovery(|_| {});
-    world.submit(&recovery, 3);
-    (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
-    let trails = world.call(Call::Audit(vec![node])).trails();
-    assert!(
-        trails.is_none_or(|it| it.iter().all(|it| it.keys.is_empty())),
-        "it has the keys"
-    );
+    for mut world in at_each_format() {
+        let heirs = vec![key("heir", 0), key("heir", 1)];
+        let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
+        let node = world.nodes[0].id();
+        world.stop_nodes(0..3);
+        let recovery = world.recovery(|_| {});
+        world.submit(&recovery, 3);
+        (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
+        let trails = world.call(Call::Audit(vec![node])).trails();
+        assert!(
+            trails.is_none_or(|it| it.iter().all(|it| it.keys.is_empty())),
+            "it has the keys"
+        );
+    }
 }
 
 #[test]
 fn admins_whose_set_was_only_signed_revoke_nobody_during_a_recovery() {
-    let mut world = World::serving(3);
-    let heirs = vec![key("heir", 0), key("heir", 1)];
-    let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
-    world.stop_nodes(0..3);
-    let recovery = world.recovery(|_| {});
-    world.submit(&recovery, 3);
-    let order = world.draft(Action::Revoke(Revocation::Node(NodeId([1; 16]))));
-    (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
-    world.submit(&world.keys.endorse(order), 5);
-    let banned = &world.view().policy.banned_platforms;
-    assert!(banned.is_empty(), "one who never took office revokes");
+    for mut world in at_each_format() {
+        let heirs = vec![key("heir", 0), key("heir", 1)];
+        let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
+        world.stop_nodes(0..3);
+        let recovery = world.recovery(|_| {});
+        world.submit(&recovery, 3);
+        let order = world.draft(Action::Revoke(Revocation::Node(NodeId([1; 16]))));
+        (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
+        world.submit(&world.keys.endorse(order), 5);
+        let banned = &world.view().policy.banned_platforms;
+        assert!(banned.is_empty(), "one who never took office revokes");
+    }
 }
 
 #[test]
 fn a_set_in_a_replicas_folder_counts_only_with_its_receipt() {
     for is_carried_out in [false, true] {
-        let mut world = World::serving(3);
+        let mut world = World::at_format(5, Format::V6).with_members(3);
         let (old, heirs) = (
             crate::branches::snapshot(&world),
             vec![key("heir", 0), key("heir", 1)],
@@ -667,6 +676,9 @@ fn a_set_in_a_replicas_folder_counts_only_with_its_receipt() {
         let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
         if is_carried_out {
             world.must(Action::ReplaceAdmins(next.clone()));
+            let former = std::mem::replace(&mut world.keys.admins, heirs.clone());
+            world.ask_status();
+            world.keys.admins = former;
         }
         world.remembered = (vec![next], std::mem::take(&mut world.receipts));
         crate::branches::go_back(&mut world, &old, 0..3);

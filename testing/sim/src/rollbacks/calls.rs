@@ -4,14 +4,11 @@ use std::time::Duration;
 
 use kedge_core::{ids::Nonce, trust::Endorsed, wire};
 use kedge_registry::admin::{
-    Action, Answer, Call, NO_ADMIN, NOT_IN_OFFICE, Order, Request, Revocation, Session, Status,
+    Action, Answer, Call, NO_ADMIN, Order, Request, Revocation, Session, Status,
 };
 use rand::seq::IndexedRandom;
 
-use super::{
-    office::{Team, TeamId},
-    stage::Stage,
-};
+use super::{office::TeamId, stage::Stage};
 use crate::{
     oracle::require,
     violation::Checked,
@@ -152,19 +149,9 @@ impl Stage {
                     {
                         return self.order(team, Action::RemoveWithLoss(nodes.clone()));
                     }
-                    // The command hands on no line without its receipt, but these heirs get theirs even if no answer came.
-                    let Team {
-                        admins, logbook, ..
-                    } = &self.office.teams[team];
-                    let has_receipt = (admins.successions.last()).is_some_and(|it| {
-                        logbook.receipts.show(&it.admins, &self.world.keys.trust)
-                    });
-                    let is_forgotten = !has_receipt
-                        && why == NOT_IN_OFFICE
-                        && !(status.view.policy.admins.keys).contains(&admins.keys[0].public());
                     require!(
                         P3Sealed,
-                        is_forgotten || !(must_pass && self.must_obey(slot, team)),
+                        !(must_pass && self.must_obey(slot, team)),
                         "an admin in office can't revoke: {why}"
                     );
                     if let Some(refused) = &newly_restored {

@@ -141,7 +141,7 @@ impl Stage {
         }
     }
 
-    /// The heirs look after the cluster from now on, even if the registry never takes the order.
+    /// If the registry never takes the order, the heirs still try what they can with their set.
     pub fn replace_admins(&mut self) -> Checked {
         let (team, by) = (
             self.office.present,
@@ -170,21 +170,31 @@ impl Stage {
             keys: [first, second],
             successions: [&old.admins.successions, std::slice::from_ref(&succession)].concat(),
         };
-        old.logbook
-            .note_line(&heirs.successions, status.view.founding());
         world.forks().admins_are_named(set, &status.view);
         // They are in office, and hand over all that they have ordered.
         world.forks().forgive_trespasses(|it| *it == by);
         self.office.teams.push(Team::new(heirs));
         let heirs = self.office.teams.len() - 1;
-        self.hand_the_cluster_to(heirs);
         if self.order(team, Action::ReplaceAdmins(succession))? {
-            let receipts = self.office.teams[team].logbook.receipts.clone();
-            self.office.teams[heirs].logbook.receipts.include(&receipts);
+            self.hand_the_cluster_to(heirs);
+            let line = self.office.teams[heirs].admins.successions.clone();
+            (self.office.teams[team].logbook).note_line(&line, status.view.founding());
             self.world.order_is_done(Effect::Admins(set), by);
             self.world.forks().count("admins replaced");
+        } else {
+            self.world.forks().count("admin sets that had no answer");
         }
         Ok(())
+    }
+
+    /// Admins who have been in office can copy their line from any server's folder.
+    pub fn hand_out_receipts(&mut self) {
+        let (keys, forks) = (&self.world.keys, self.world.known_forks());
+        for team in &mut self.office.teams {
+            if forks.has_taken_office(&team.line()) {
+                team.take_its_receipt(keys);
+            }
+        }
     }
 }
 

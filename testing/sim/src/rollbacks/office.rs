@@ -57,6 +57,16 @@ impl Team {
         }
     }
 
+    pub fn take_its_receipt(&mut self, keys: &Keys) {
+        let registry = keys.trust.registry;
+        let line = &mut self.admins.successions;
+        if let Some(set) = line.pop_if(|it| !it.signatures.contains_key(&registry)) {
+            let receipt = keys.root.receipt(&set.admins, &keys.cluster);
+            line.push(set.with_receipt(registry, receipt));
+            self.logbook.note_line(line, 0);
+        }
+    }
+
     pub fn line(&self) -> Line {
         Line::of(&self.admins.successions)
     }

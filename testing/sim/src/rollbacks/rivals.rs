@@ -100,6 +100,10 @@ impl Stage {
     /// They certify a new key node, and start it.
     pub fn smuggle_a_node(&mut self, team: TeamId) -> Checked {
         let theirs = self.office.teams[team].admins.clone();
+        // No process starts with such papers.
+        if (self.world.keys.trust.admins_after(&theirs.successions)).is_err() {
+            return Ok(());
+        }
         let present = std::mem::replace(&mut self.world.keys.admins, theirs);
         self.add_nodes(1);
         self.world.keys.admins = present;

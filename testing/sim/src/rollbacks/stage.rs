@@ -83,6 +83,7 @@ impl Stage {
             self.world.run_for(step)?;
             self.world.look_at_views();
             self.world.look_at_the_registry()?;
+            self.hand_out_receipts();
             if self.world.now >= self.snapshot_at {
                 self.take_snapshot();
             }

@@ -193,6 +193,7 @@ impl Stage {
     pub fn hand_the_cluster_to(&mut self, team: TeamId) {
         tracing::info!("admins {team} look after the cluster");
         (self.office.present, self.office.incident.order) = (team, None);
+        self.office.teams[team].take_its_receipt(&self.world.keys);
         self.world.keys.admins = self.office.teams[team].admins.clone();
         let line = self.office.teams[team].line();
         self.world.forks().forgive_trespasses(|by| *by == line);

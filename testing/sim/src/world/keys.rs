@@ -59,6 +59,7 @@ impl Keys {
                 threshold: 2,
                 founding: 0,
                 disowns: false,
+                awaits_order: false,
             },
             authority: authority.public(),
             registry: root.signing_key().public(),

@@ -155,8 +155,10 @@ fn finish_admins(operator: &mut Operator, admins: &Endorsed<AdminSet>) -> Result
         report.text += &format!("\n{note}");
         report.json["clients_stay"] = true.into();
     }
-    let line = [&admins.successions[..], &[succession]].concat();
-    operator.note(|it| it.note_line(&line, status.view.founding()))?;
+    if let Some(done) = (operator.logbook()?.receipts).complete(succession, operator.trust()) {
+        let line = [&admins.successions[..], &[done]].concat();
+        operator.note(|it| it.note_line(&line, status.view.founding()))?;
+    }
     let present = &status.view.policy.admins.keys;
     if admins.statement.keys.iter().any(|it| !present.contains(it)) {
         report.text += "\nEach new admin should now run `kedge admin list`, so that their profile can prove their office after a rollback.";

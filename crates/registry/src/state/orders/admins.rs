@@ -18,6 +18,7 @@ impl Planner<'_> {
     pub(super) fn replace_admins(&self, succession: &Succession) -> Planned {
         self.check_succession(succession)?;
         let mut steps = self.see_off(&succession.admins);
+        let succession = self.signed.succession.as_ref().unwrap_or(succession);
         steps.push(Step::Set(PolicyChange::Admins(succession.clone())));
         steps.push(Step::GuardDisks);
         Ok(steps)
@@ -38,7 +39,8 @@ impl Planner<'_> {
         }
         require(
             policy.admins.next_generation(self.view.format) == next.generation
-                && policy.custody.founding == next.founding,
+                && policy.custody.founding == next.founding
+                && policy.custody.sets_await_orders == next.awaits_order,
             "the new admin set does not follow the present one: make it again",
         )?;
         enough(

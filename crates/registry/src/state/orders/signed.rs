@@ -47,6 +47,9 @@ pub(crate) struct SignedOrder {
     /// For a recovery: what its signers know of the members.
     #[serde(with = "since_5")]
     pub rosters: Rosters,
+    /// For a succession: the same with its receipt, which leaves the log only in the view that it makes.
+    #[serde(with = "kedge_core::format::since_7")]
+    pub succession: Option<Succession>,
 }
 
 impl SignedOrder {
@@ -79,6 +82,7 @@ impl SignedOrder {
             readers: BTreeSet::new(),
             spared_among: None,
             rosters: Rosters::default(),
+            succession: None,
             first_ca: matches!(order.action, Action::Custody(CustodyChange::Roots(_)))
                 .then(|| Hash::of_bytes(&trust.client_ca)),
         }
@@ -111,6 +115,7 @@ impl SignedOrder {
             first_ca: None,
             spared_among: None,
             rosters: Rosters::default(),
+            succession: None,
         }
     }
 

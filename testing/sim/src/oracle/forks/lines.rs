@@ -37,11 +37,16 @@ impl Forks {
         self.named_under.insert(set, view.founding());
     }
 
-    /// Whether they are its admins, or heirs of those whom no founding has given up.
+    pub fn has_taken_office(&self, line: &Line) -> bool {
+        self.took_office.contains(line)
+    }
+
+    /// Whether they are its admins, or heirs who have been in office, and whom no founding has given up.
     pub fn must_obey(&self, view: &View, line: &Line) -> bool {
         let present = Line::in_office(view);
         let first_unknown = line.0.get(present.0.len());
         line.includes(&present)
+            && (first_unknown.is_none() || self.has_taken_office(line))
             && first_unknown.is_none_or(|it| self.named_under[it] >= view.founding())
     }
 }
