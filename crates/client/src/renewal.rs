@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::{
     sync::{Notify, mpsc, oneshot},
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
@@ -192,6 +192,7 @@ pub(crate) async fn keep_logged_in(
     driver::start_with(Some(reports), setting, receiver);
     let (mut errand, mut backoff) = (Errand::staying(progress), Backoff(FIRST_PAUSE));
     while commands.strong_count() > 0 {
+        let began = Instant::now();
         let (credential, by) = match Box::pin(login.trade(&notary, &mut errand)).await {
             Ok((issued, by)) => (issued.credential, by),
             Err(mut error) => {
@@ -200,7 +201,7 @@ pub(crate) async fn keep_logged_in(
                 errand.report(Progress::Failed(error.clone()));
                 *session.failure.lock() = Some(error);
                 session.tried.notify_waiters();
-                sleep(pause).await;
+                sleep_until(began + pause).await;
                 continue;
             }
         };

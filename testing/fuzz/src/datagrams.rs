@@ -6,7 +6,7 @@ use kedge_core::{
     crypto::{Cipher, SecretKey},
     frames::datagram::{
         self, MAX_MESSAGE_BYTES, Message, Session, Side, Unopened,
-        opening::{Heard, Knock, Lobby},
+        opening::{Fitness, Heard, Knock, Lobby},
     },
 };
 
@@ -86,7 +86,7 @@ pub fn opening(input: &[u8]) {
         knock.hear(&sent);
         let reply = match lobby.hear(&sent, from, now) {
             Some(Heard::Reply(reply)) => reply,
-            Some(Heard::Tap(visitor)) => lobby.here(visitor, false),
+            Some(Heard::Tap(visitor)) => lobby.here(visitor, Fitness::Well),
             Some(Heard::Hello(visitor, _)) => {
                 lobby.welcome(visitor, &vec![0; 32 * usize::from(welcome)], ())
             }

@@ -19,9 +19,9 @@ use crate::{Credential, Error, surroundings::jittered};
 /// The [credit](super::credit) of one login, through all its tries.
 pub(crate) struct LoginCredit {
     credit: Credit,
-    /// Its first dial since any was answered promptly.
+    /// Its first tap since any was answered promptly.
     unanswered: Option<Instant>,
-    next_at: Instant,
+    pub dial_at: Instant,
     pub has_heard_replica: bool,
 }
 
@@ -65,7 +65,7 @@ impl Default for LoginCredit {
         Self {
             credit: Credit::new(now),
             unanswered: None,
-            next_at: now,
+            dial_at: now,
             has_heard_replica: false,
         }
     }
@@ -74,21 +74,21 @@ impl Default for LoginCredit {
 impl LoginCredit {
     const DIAL: Claim = Claim::Dial(Need::Only);
 
-    /// Fails with when to ask again.
+    /// For a tap. Fails with when to ask again.
     pub fn spend(&mut self, now: Instant) -> Result<(), Instant> {
-        if now < self.next_at {
-            return Err(self.next_at);
-        }
         self.credit.spend(Self::DIAL, now)?;
-        let waited = now - *self.unanswered.get_or_insert(now);
-        if self.is_ignored(now) {
-            let longest = LONGEST_GAP[usize::from(self.has_heard_replica)];
-            self.next_at = now + jittered(waited.min(longest));
-        }
+        self.unanswered.get_or_insert(now);
         Ok(())
     }
 
-    /// Its dials are then as far apart as it has waited, and TCP repeats none.
+    pub fn dialled(&mut self, now: Instant) {
+        if let Some(since) = self.unanswered.filter(|_| self.is_ignored(now)) {
+            let longest = LONGEST_GAP[usize::from(self.has_heard_replica)];
+            self.dial_at = now + jittered((now - since).min(longest));
+        }
+    }
+
+    /// Its dials are then as far apart as it has waited, and TCP repeats none. Taps go on, since they cost little.
     pub fn is_ignored(&self, now: Instant) -> bool {
         self.unanswered.is_some_and(|since| now > since + LONG)
     }
@@ -96,7 +96,7 @@ impl LoginCredit {
     /// A node's machine has answered a dial, after so long.
     pub fn heard(&mut self, took: Duration) {
         if took < LONG / 2 {
-            (self.unanswered, self.next_at) = (None, Instant::now());
+            (self.unanswered, self.dial_at) = (None, Instant::now());
         }
     }
 
@@ -178,9 +178,15 @@ fn a_login_that_nobody_answers_dials_rarely_until_a_node_does() {
     let at = |ms: u64| began + Duration::from_millis(3_600_000 + ms);
     assert!(credit.spend(at(0)).is_ok() && credit.spend(at(8)).is_ok());
     credit.has_heard_replica = true;
-    let dials = (100..6000).filter(|step| credit.spend(at(10 * step)).is_ok());
-    assert!((4..=12).contains(&dials.count()));
+    let (mut taps, mut dials) = (0, 0);
+    for now in (100..6000).map(|step| at(10 * step)) {
+        taps += usize::from(credit.spend(now).is_ok());
+        if credit.dial_at <= now {
+            credit.dialled(now);
+            dials += 1;
+        }
+    }
+    assert!((4..=12).contains(&dials) && (15..=40).contains(&taps));
     credit.heard(Duration::from_millis(140));
-    credit.refund();
-    assert!(credit.spend(at(60_000)).is_ok() && !credit.is_ignored(at(60_000)));
+    assert!(credit.dial_at <= at(60_000) && !credit.is_ignored(at(60_000)));
 }

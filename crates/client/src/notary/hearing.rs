@@ -4,7 +4,7 @@ use std::{future::poll_fn, io, net::IpAddr, sync::Arc, task::Poll, time::Duratio
 
 use kedge_core::{
     error::Code,
-    frames::datagram::Exported,
+    frames::datagram::{Exported, opening::Fitness},
     hello::{Hello, Need},
     ids::IncarnationId,
     login::{self, Envelope, MAX_MESSAGE_BYTES, Petition, Plea, Proof, Ruling, Verdict},
@@ -57,7 +57,7 @@ pub(super) struct Tapped {
     hello: Option<(Flights, Instant)>,
     /// If that came first.
     welcome: Option<Vec<u8>>,
-    pub is_cut_off: bool,
+    pub fitness: Fitness,
 }
 
 /// A handshake that the node has signed.
@@ -110,15 +110,15 @@ impl Hearing {
                 }
             }
         };
-        let (is_cut_off, welcome) = match word {
-            Word::Here { is_cut_off } => (is_cut_off, None),
-            Word::Welcome(welcome) => (false, Some(welcome)),
+        let (fitness, welcome) = match word {
+            Word::Here(fitness) => (fitness, None),
+            Word::Welcome(welcome) => (Fitness::Well, Some(welcome)),
         };
         let tapped = Tapped {
             opener,
             hello,
             welcome,
-            is_cut_off,
+            fitness,
         };
         Ok((tapped.into(), began.elapsed()))
     }
@@ -191,7 +191,7 @@ impl Hearing {
         sleep(patience + took).await;
         for _ in 0..MOST_DOUBTS {
             match timeout(took + SLACK, self.clone().tap(address.clone(), None)).await {
-                Ok(Ok((tapped, _))) if !tapped.is_cut_off => sleep(patience).await,
+                Ok(Ok((tapped, _))) if tapped.fitness != Fitness::CutOff => sleep(patience).await,
                 _ => break,
             }
         }

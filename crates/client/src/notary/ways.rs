@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use kedge_core::{beacon::MAX_NODES, timing::LONGEST_ROUND_TRIP};
+use kedge_core::{
+    beacon::MAX_NODES, error::Code, frames::datagram::opening::Fitness, timing::LONGEST_ROUND_TRIP,
+};
 use kedge_sockets::look_up;
 use tokio::{
     net::TcpStream,
@@ -186,14 +188,15 @@ impl Ways {
     fn dial_at(&self, credit: &LoginCredit, now: Instant) -> Option<Instant> {
         let is_silent = self.dials.racing.len() >= AT_ONCE || credit.is_ignored(now);
         let is_wary = credit.has_heard_replica && is_silent && !self.has_refusal;
-        Some(self.dials.due()? + SILENCE * u32::from(is_wary))
+        Some((credit.dial_at).max(self.dials.due()? + SILENCE * u32::from(is_wary)))
     }
 
-    fn start_dial(&mut self, credit: &LoginCredit, now: Instant) {
+    fn start_dial(&mut self, credit: &mut LoginCredit, now: Instant) {
         let (source, repeats) = (
             self.hearing.source,
             self.dials.racing.is_empty() && !credit.is_ignored(now),
         );
+        credit.dialled(now);
         self.dials.next_at = now + HEAD_START;
         self.dials.start_next(|address| async move {
             let (found, began) = (look_up(&address).await?, Instant::now());
@@ -216,14 +219,21 @@ impl Ways {
             return None;
         };
         self.dials.next_at = now + SILENCE;
-        let (is_cut_off, found) = (tapped.is_cut_off, Ok((Reached::Tapped(tapped), round_trip)));
-        if !is_cut_off {
+        let (fitness, found) = (tapped.fitness, Ok((Reached::Tapped(tapped), round_trip)));
+        if fitness == Fitness::Well {
             self.call_off_all_but(&address, credit);
             self.dials.next_at = now;
             return Some((address, found));
         }
         self.dials.waiting.retain(|it| *it != address);
         match self.last_resort {
+            _ if fitness == Fitness::Full => {
+                let full = Error::new(
+                    Code::Unavailable,
+                    format!("{address:?}: its network is full"),
+                );
+                return Some((address, Err(full)));
+            }
             Some(_) => credit.refund(),
             None => self.last_resort = Some(((address, found), now + 2 * LONGEST_ROUND_TRIP)),
         }

@@ -12,7 +12,7 @@ use kedge_core::{
     crypto::SecretKey,
     frames::datagram::{
         MAX_MESSAGE_BYTES, Message, Session, SessionId,
-        opening::{Heard, Lobby, Visitor},
+        opening::{Fitness, Heard, Lobby, Visitor},
         pacer::Arrival,
         sieve::{self, Sieve},
     },
@@ -131,8 +131,11 @@ impl Datagrams {
             }
             Some(Heard::Tap(_)) if waited > STALE => {}
             Some(Heard::Tap(visitor)) => {
-                let is_cut_off = !service.gate.is_informed() || service.gate.is_cut_off();
-                let here = lobby.lock().here(visitor, is_cut_off);
+                let fitness = match !service.gate.is_informed() || service.gate.is_cut_off() {
+                    true => Fitness::CutOff,
+                    false => Fitness::behind(self.port.pacer.lock().sounder.wait(), visitor.id),
+                };
+                let here = lobby.lock().here(visitor, fitness);
                 route.send(&here);
             }
             Some(Heard::Hello(visitor, _)) if waited > STALE => {

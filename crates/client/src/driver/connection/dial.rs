@@ -2,7 +2,7 @@
 
 use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
-use kedge_core::{hello::Hello, limits::DEADLINE};
+use kedge_core::{frames::datagram::opening::Fitness, hello::Hello, limits::DEADLINE};
 use kedge_sockets::{Found, connect, look_up};
 use rustls::ClientConfig;
 use tokio::{
@@ -128,7 +128,8 @@ impl Dialler {
                 word = opener.hear() => word,
                 connection = &mut stream => return connection,
             } {
-                Ok(Word::Here { .. }) => match greet(&mut opener) {
+                Ok(Word::Here(Fitness::Full)) if self.is_wary => dial_at = began + DIAL_TIMEOUT,
+                Ok(Word::Here(_)) => match greet(&mut opener) {
                     Ok(()) => dial_at = Instant::now() + patience(true),
                     Err(error) => break Err(error),
                 },

@@ -11,7 +11,7 @@ use std::{
 use kedge_core::{
     frames::datagram::{
         DATAGRAM_BYTES, EXPORTER_LABEL, Exported,
-        opening::{Knock, Told},
+        opening::{Fitness, Knock, Told},
     },
     ids::IncarnationId,
 };
@@ -36,10 +36,7 @@ pub(crate) struct Opener {
 }
 
 pub(crate) enum Word {
-    /// Anyone may have said so.
-    Here {
-        is_cut_off: bool,
-    },
+    Here(Fitness),
     Welcome(Vec<u8>),
 }
 
@@ -97,7 +94,7 @@ impl Opener {
             match told {
                 None => {}
                 Some(Told::Repeat) => self.carrier.send_all(&self.knock.datagrams())?,
-                Some(Told::Here { is_cut_off }) => return Ok(Word::Here { is_cut_off }),
+                Some(Told::Here(fitness)) => return Ok(Word::Here(fitness)),
                 Some(Told::Welcome(welcome)) => return Ok(Word::Welcome(welcome)),
                 Some(Told::Declined) => return Err(io::ErrorKind::Unsupported.into()),
                 Some(Told::Wait(_)) => {

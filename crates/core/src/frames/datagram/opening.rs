@@ -19,7 +19,7 @@ pub use self::{
     knock::{Knock, Told},
     lobby::{Heard, Lobby, Visitor},
 };
-use super::DATAGRAM_BYTES;
+use super::{DATAGRAM_BYTES, sieve::QUEUE};
 
 /// In the place of a session's number.
 pub const MARK: [u8; 4] = [0xff; 4];
@@ -28,10 +28,12 @@ const PIECE_BYTES: usize = DATAGRAM_BYTES - HEADER_BYTES;
 /// The kind that asks for the hello again. In the place of a length it has a wait, in milliseconds.
 const AGAIN: u8 = 3;
 const TAP: u8 = 4;
-/// Answers a tap, or a hello that is still waiting. In the place of a length it says whether the node is cut off.
+/// Answers a tap, or a hello that is still waiting. In the place of a length it has the node's [`Fitness`].
 const HERE: u8 = 5;
 /// The client will send no finish.
 const LEAVE: u8 = 6;
+/// One in so many.
+const LET_INTO_A_JAM: u64 = 16;
 
 /// The client's choice, at random.
 pub type OpeningId = u64;
@@ -41,6 +43,16 @@ enum Flight {
     Hello,
     Welcome,
     Finish,
+}
+
+/// What a node says of itself. Anyone may forge it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fitness {
+    Well,
+    /// It can carry no plea to the registry.
+    CutOff,
+    /// Its network is, so a hello would only lengthen the queue.
+    Full,
 }
 
 /// What all datagrams of one opening have.
@@ -55,7 +67,7 @@ enum Content<'a> {
     Piece(Piece<'a>),
     Again(Duration),
     Tap,
-    Here { is_cut_off: bool },
+    Here(Fitness),
     Leave,
 }
 
@@ -79,6 +91,18 @@ pub fn is_opening(datagram: &[u8]) -> bool {
     datagram
         .get(size_of::<OpeningId>()..)
         .is_some_and(|it| it.starts_with(&MARK))
+}
+
+impl Fitness {
+    const ALL: [Self; 3] = [Self::Well, Self::CutOff, Self::Full];
+
+    /// For a tap at a node whose network makes datagrams wait for so long. Some are let in, since a jam may last.
+    pub fn behind(wait: Duration, id: OpeningId) -> Self {
+        match wait >= QUEUE / 2 && !id.is_multiple_of(LET_INTO_A_JAM) {
+            true => Self::Full,
+            false => Self::Well,
+        }
+    }
 }
 
 impl Flight {
@@ -127,8 +151,8 @@ impl Label {
         tap
     }
 
-    fn here(self, is_cut_off: bool) -> Vec<u8> {
-        self.header([HERE, 0], is_cut_off.into())
+    fn here(self, fitness: Fitness) -> Vec<u8> {
+        self.header([HERE, 0], fitness as u16)
     }
 
     fn header(self, lead: [u8; 2], length: u16) -> Vec<u8> {
@@ -152,9 +176,7 @@ fn parse(datagram: &[u8]) -> Option<(Label, Content<'_>)> {
         HERE => {
             return Some((
                 label,
-                Content::Here {
-                    is_cut_off: length > 0,
-                },
+                Content::Here(*Fitness::ALL.get(usize::from(length))?),
             ));
         }
         LEAVE => return Some((label, Content::Leave)),

@@ -9,7 +9,7 @@ use kedge_client::surroundings::{Handshake, Post};
 use kedge_core::{
     frames::datagram::{
         DATAGRAM_BYTES, Exported,
-        opening::{Heard, Visitor, is_opening},
+        opening::{Fitness, Heard, Visitor, is_opening},
         reset, session_of, sieve,
     },
     hello::Hello,
@@ -76,7 +76,11 @@ impl Node {
         let reply = match heard? {
             Heard::Reply(reply) => reply,
             Heard::Tap(_) if arrived.elapsed() > 4 * sieve::QUEUE => return None,
-            Heard::Tap(visitor) => self.lobby.lock().unwrap().here(visitor, false),
+            Heard::Tap(visitor) => {
+                let fitness =
+                    Fitness::behind(self.pacer.lock().unwrap().sounder.wait(), visitor.id);
+                self.lobby.lock().unwrap().here(visitor, fitness)
+            }
             Heard::Hello(visitor, _) => self.welcome(visitor, hello).await,
             Heard::Finish(_, welcomed_at, finish) => {
                 self.greet(HANDSHAKE / 2).await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Content, Flight, Gathering, LEAVE, Label, OpeningId, parse};
+use super::{Content, Fitness, Flight, Gathering, LEAVE, Label, OpeningId, parse};
 use crate::frames::datagram::reset;
 
 /// One repeat returns a token, and one pays for a long welcome. The third is for an answer that came twice.
@@ -20,10 +20,8 @@ pub struct Knock {
 /// Only a welcome can be checked, by TLS. The rest is the word of anyone who sees the traffic.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Told {
-    /// The node hears. If it is cut off, it can carry no plea to the registry.
-    Here {
-        is_cut_off: bool,
-    },
+    /// The node hears.
+    Here(Fitness),
     /// Send the datagrams again, at once.
     Repeat,
     /// Begin no new opening at this node for so long.
@@ -91,7 +89,7 @@ impl Knock {
                 self.welcome = None;
                 Told::Welcome(whole)
             }
-            Content::Here { is_cut_off } => Told::Here { is_cut_off },
+            Content::Here(fitness) => Told::Here(fitness),
             Content::Piece(_) | Content::Tap | Content::Leave => return None,
         };
         self.label = label;

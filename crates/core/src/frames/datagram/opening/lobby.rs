@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use super::{Content, Flight, Gathering, Label, OpeningId, Piece, parse};
+use super::{Content, Fitness, Flight, Gathering, Label, OpeningId, Piece, parse};
 use crate::{crypto::SecretKey, frames::datagram::reset, limits::DEADLINE};
 
 /// A client has given up by then.
@@ -106,7 +106,7 @@ impl<T> Lobby<T> {
                 self.hear_finish(&piece, visitor)
             }
             Content::Leave => self.remove(visitor).and(None),
-            Content::Piece(_) | Content::Again(_) | Content::Here { .. } => None,
+            Content::Piece(_) | Content::Again(_) | Content::Here(_) => None,
         }
     }
 
@@ -126,8 +126,8 @@ impl<T> Lobby<T> {
         }
     }
 
-    pub fn here(&self, visitor: Visitor, is_cut_off: bool) -> Vec<u8> {
-        self.label(visitor).here(is_cut_off)
+    pub fn here(&self, visitor: Visitor, fitness: Fitness) -> Vec<u8> {
+        self.label(visitor).here(fitness)
     }
 
     /// The datagram for a visitor for whom the node has no time. Its hello has caused no handshake, so it leaves its place.
@@ -227,7 +227,7 @@ impl<T> Opening<T> {
                 datagrams.clone()
             }
             Stage::Welcomed { .. } => label.again(Duration::ZERO),
-            Stage::Hello(_) | Stage::AtWork => label.here(false),
+            Stage::Hello(_) | Stage::AtWork => label.here(Fitness::Well),
         };
         self.credit = self.credit.checked_sub(reply.len())?;
         Some(reply)

@@ -124,7 +124,7 @@ fn a_lost_welcome_is_sent_again_without_a_second_handshake() {
     let Some(Heard::Hello(visitor, _)) = send(&knock, &mut lobby, host(1), START) else {
         panic!("the hello is whole");
     };
-    let here = Heard::Reply(lobby.here(visitor, false));
+    let here = Heard::Reply(lobby.here(visitor, Fitness::Well));
     assert_eq!(send(&knock, &mut lobby, host(1), START), Some(here));
     let welcome = lobby.welcome(visitor, &bytes(2000), ());
     let again = send(&knock, &mut lobby, host(1), START);
@@ -181,10 +181,10 @@ fn a_tap_gets_fewer_bytes_and_a_token_that_passes_a_flood() {
     let Some(Heard::Tap(visitor)) = lobby.hear(&knock.tap(), host(1), START) else {
         panic!("it is a tap");
     };
-    for is_cut_off in [true, false] {
-        let here = lobby.here(visitor, is_cut_off);
+    for fitness in Fitness::ALL {
+        let here = lobby.here(visitor, fitness);
         assert!(here.len() <= HEADER_BYTES);
-        assert_eq!(knock.hear(&here), Some(Told::Here { is_cut_off }));
+        assert_eq!(knock.hear(&here), Some(Told::Here(fitness)));
     }
     assert_eq!(greet(&mut knock, &mut lobby, host(1), 2000).1, 1);
 }
