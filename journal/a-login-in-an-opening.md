@@ -35,3 +35,25 @@ A plea that had no ruling after 200 ms went to a second node. At full size there
 A copy can't make that derive on time any more, so it pays only if the first node has failed. The client now taps that node every 200 ms, and goes on if it is silent or cut off, or after a second.
 
 A node's word that it is cut off is a hint, which anyone can forge. So if all say that, the client asks the first all the same, and gets its error inside TLS.
+
+## Results
+`testing/workloads/regions`, on six cores, with one run for each figure. "Before" is a release build of the crowd's rules without openings, and the others are development builds from several stages of this work. The budget is 14 late requests.
+
+| | Before | With openings | What is still late |
+|---|---|---|---|
+| us-west killed | 19, of which 17 were new clients' | 2, 0 | One settled client as it began, and one new one after it |
+| us-west cut off | Spoiled by the load's lag; earlier 20 | 2 | Settled clients, as it began |
+| us-west frozen | Earlier 39, 160 | 4, 8 | The same, and four new clients in all |
+| us-east cut off | Earlier 72 | 23 | 22 are new clients' derives, made in the time by which their login passes 250 ms |
+| Two regions return: seconds until 99% are on time | 9 | 7, 7, with the load 0.7 to 0.8 s behind | The servers' start, and then a full network. The target is 3 after they serve |
+| The crowd: on time from 3 to 23 s after | 65% | 92% | The queue drains for 4 s, and the last logins come at their next tap. The target is 99% |
+
+### The crowd
+A new client can't tell a full network from a lost region. So its first try hurries and dials, which is about 70 packets where 15 would do.
+
+| Step | On time |
+|---|---|
+| As first built, with up to eight dials. The node's kernel repeats its answer to each, since the client's reset is in the queue | 83%, 84% |
+| Three dials, once a replica has answered | 88% |
+| Taps go on every 2 to 4 s, and only dials back off | **0%.** A tap that was answered after 4 s sent a hello into the queue, too late to finish, and the queue never drained |
+| A node in a jam answers 15 of 16 taps with "full" | 92%. A second run, with the load 2 s behind, had 62% |

@@ -104,7 +104,33 @@ A model that had not written the carrier read it against RFC 8446 and rustls 0.2
 
 ## The model
 `testing/models/src/opening.rs` has the node's places, tokens and credit, and a forger who repeats anything, sends from any address and has a certificate. It takes TLS as sound, so it says nothing of secrecy.
-It has no login, and a flight is one message. It is safe in 17 million states, and has a counterexample without each of its [eleven rules](../docs/evidence/models.md#what-each-rule-prevents).
+It has no login and no taps, a leave is a finish that fails, and a flight is one message. It is safe in 17 million states, and has a counterexample without each of its [eleven rules](../docs/evidence/models.md#what-each-rule-prevents).
+
+## What a newcomer costs
+`kedge-lab bench --arrivals 500 --seconds 6`, on an idle machine, in turn with 0.6.0. Both make 2.3 handshakes a client there.
+
+| ms of the servers | 0.6.0 | With openings |
+|---|---|---|
+| With a certificate | 2.65, 2.84, 2.66 | 2.04, 1.66, 1.68 |
+| With a login | 3.23, 3.69, 3.45 | 3.06, 2.55, 2.41 |
+
+**The target of a third, 0.87 ms, is missed.** The handshakes alone are 2.3 times 0.5 ms, so it needs fewer of them, which no carrier gives. A client that kept its seed and no second node at home would make one. But a fleet shares a few seeds, and would pile onto them.
+
+Those runs also showed a median first answer of 52 ms, where 0.6.0 had 13. A first lease now came in a datagram, and so waited for the renewals' beat. That is mended, and was not timed again. It may cost the replicas some more rounds.
+
+## A flood
+Three threads sent forged hellos to a node with a quarter of a core, for 10 s. All of a session's 312 reads were answered, and no session was ignored. That is one run, and none was made without the openings' sieve.
+
+## What was not deleted
+I had expected about 900 lines to go. But a fleet whose UDP is blocked still dials, and so does one beside 0.6.0's nodes. The simulated fleet's 49 tests ran once without each of three rules.
+
+| Rule | Without it | Why it stays |
+|---|---|---|
+| `pool/ignored.rs` | A crowd returns too late after a cut in its own network | That |
+| `shortened`, in `pool/dials.rs` | All pass | It keeps TCP from repeating a crowd's dials, which real machines needed. Try `repeats: false` in its place, in the rig |
+| The pauses of spares | All pass | The client's own tests and the rig were not run without them |
+| The roll call | Not run | It leaves dropped nodes after 0.9 s, and a search begins after 4 |
+| `Kept`, `Staying` and the node's `Offer` | Not run | Without UDP a login would take a second handshake and a second round. A link that has needed a stream rests by its offer |
 
 ## Tests that moved
 - The simulated deep queue's goodput was 0.103 on seed 1, and its floor 0.1. Seeds 1 to 5 give 0.088 to 0.121 without openings, and 0.088 to 0.117 with them. So the test now judges their mean.
