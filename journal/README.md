@@ -142,6 +142,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Making the threshold guard the keys, and not only the rules](custody.md)
 - [Replacing the registry's root](replacing-the-root.md)
 - [Backups that only m of n can open](backups.md)
+- [A backup on several threads](a-backup-on-several-threads.md)
 - [Rotating the master secret](rotation.md)
 - [Named keys](named-keys.md)
 - [Leased decrypts](leased-decrypts.md)
