@@ -1,6 +1,6 @@
 # Three seconds after a second region returns
 
-The target: nodes serve within 2 s of the moment that enough servers run, and 99% of requests are on time within 3 s. It is not met, and nothing here is in the product.
+The target: nodes serve within 2 s of the moment that enough servers run, and 99% of requests are on time within 3 s. With witnesses the simulator [now meets the first half](#overlapping-the-steps), and real processes do in most orders. The next two sections are from before that.
 
 ## Where the time goes
 `region-then-region.toml` and its like for three replicas, at commit 1dd3b341, which called no roll. There was one run for each ordered pair of regions, and the times are from the servers' logs.
@@ -29,3 +29,35 @@ For the 6 s after the second region went, 10 to 40% of derives were late in most
 
 I first took the second for the main cause. No test had shown either, since the simulated fleet's nodes refuse everything as soon as the registry is down.
 Both drafts and their tests are in commit a29d4c7d, with switches for measuring that must go.
+
+## Overlapping the steps
+Witnesses let this case serve with no excuse, but put four more round trips in the row: a claim, its commit, a note and its commit.
+
+### The least that the promises need
+| Step | Round trips | Why it can't go |
+|---|---|---|
+| TCP, TLS, a greeting and a report | 3 to 4 | The replica is attested first |
+| Promise, and ask again | 2 | All promises are held at one moment |
+| The branch's commit, beside the claim | 1 | |
+| The admission's commit, beside the new seats | 1 | Old disks may have forgotten a revocation |
+| A round for the keys, and one to check the log | 2 | The log opens only with the keys, and its round must begin after it was read |
+| The blocks that the power cut took | 0 to 2 | Their source makes a round of its own |
+| A block, and its anchor | 2 | |
+
+That is 11 to 14, or 1.5 to 2.0 s at 140 ms, before any process has read a file. The note, its commit and the term now run beside the last three rows but one.
+
+### What changed
+The simulator's time until each node has taken a *write*, for the twelve orders of two regions among three or five replicas. Each row has one run of each order, and includes the rows above. The changes within a row were not timed apart.
+
+| Change | Seconds |
+|---|---|
+| With witnesses, as they came | 1.25 to 2.75 |
+| A guest's snapshot leaves without a probe | 1.25 to 2.7 |
+| The claim leaves with the branch's entry. Nodes get their keys once it is admitted. No step waits for a tick. A node forgives the replica that held its question. It fetches from those that have run on. The first term has a second to anchor | 1.1 to 2.1 |
+| The branch really joins the first commit. Nodes answer the roll at once, and are told when the probation ends | 0.95 to 1.85 |
+
+### What went wrong
+- **The branch missed the first commit.** The coordinator sent its empty entry at once, and Raft then holds all else until that is answered.
+- **Nodes asked the dead.** I had them pass over peers that had just restarted, which left the region that was down as a first choice. A tail is asked for only once in 5 s, so one real run paused for 6.5 s. They now ask in the sequencer's region. And with witnesses no tail is proposed again at all.
+- **Haste without witnesses lost a race.** A revoked node that alone remembered its restoration objected 0.8 s after the restart. The cluster had by then gone on, which took an accepted loss to mend. No old disk names such a node, so nothing waits for it, and only the cold start's slowness had hidden that. So the branch joins the first commit only with witnesses.
+- That first version also drew one more random number in every election. Six more set scenes of the simulator then failed, most of them in `dropping`, and passed again without that draw. Two were the oracle's complaints under replicas that had gone back, and in two a slot was not dropped within 5 s. They are not traced, and may be bugs that other draws would show.

@@ -102,11 +102,25 @@ impl Registry {
         }
     }
 
+    /// With its group's first commit. Without witnesses, that would only leave less time for a node to object that old
+    /// disks don't name.
+    pub(crate) fn begin_branch_at_once(&mut self) {
+        if self.context().needs_branch() && self.state().witnesses().are_in_force() {
+            let mut rng = ChaCha20Rng::from_rng(&mut self.rng);
+            let cx = &mut self.context();
+            if let Some((leap, cause)) = new_branch(cx, &mut rng) {
+                cx.propose(&Command::Branch(leap, cause));
+                claims::claim_ahead(cx, &mut rng);
+            }
+        }
+    }
+
     pub(crate) fn bridge_gap(&mut self) {
         let mut rng = ChaCha20Rng::from_rng(&mut self.rng);
         if let Some((leap, _)) = new_branch(&self.context(), &mut rng) {
             tracing::warn!("most registry slots were away, so the key nodes are asked");
             self.context().bridge_gap(leap);
+            claims::claim_ahead(&mut self.context(), &mut rng);
         }
         // † What a recovery has heard of the key nodes is from before the gap.
         (self.leader.iter_mut()).for_each(|it| it.inquiry = None);
@@ -333,6 +347,10 @@ impl Leader {
             && let Some(id) = cx.propose(&command)
         {
             self.in_flight.insert(lane, id);
+            // Key nodes in every region wait for each of these steps.
+            if cx.state().is_on_probation() && cx.state().has_witnesses_word() {
+                hurry(cx);
+            }
         }
     }
 
