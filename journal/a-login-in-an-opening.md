@@ -44,8 +44,9 @@ A node's word that it is cut off is a hint, which anyone can forge. So if all sa
 | us-west killed | 19, of which 17 were new clients' | 2, 0 | One settled client as it began, and one new one after it |
 | us-west cut off | Spoiled by the load's lag; earlier 20 | 2 | Settled clients, as it began |
 | us-west frozen | Earlier 39, 160 | 4, 8 | The same, and four new clients in all |
-| us-east cut off | Earlier 72 | 23 | 22 are new clients' derives, made in the time by which their login passes 250 ms |
+| us-east cut off | Earlier 72 | 23, 25 | 22 and 22 are new clients' derives. Of those 7 and 13 came as the cut began, and most others while a login in us-east passed 250 ms |
 | Two regions return: seconds until 99% are on time | 9 | 7, 7, with the load 0.7 to 0.8 s behind | The servers' start, and then a full network. The target is 3 after they serve |
+| The surge: derives on time during it | Earlier 99.8% and 78% of all | 78%, 77% | The target is 80%. Not traced |
 | The crowd: on time from 3 to 23 s after | 65% | 92% | The queue drains for 4 s, and the last logins come at their next tap. The target is 99% |
 
 ### The crowd

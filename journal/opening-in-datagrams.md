@@ -99,6 +99,7 @@ A model that had not written the carrier read it against RFC 8446 and rustls 0.2
 | UDP may be blocked, and a first key must not wait long for that | Until an opening has worked, a tap goes with the hello, and TCP follows 10 ms later. A far node's answer to the tap still comes before TCP's |
 | The datagram that names the app can be lost, and a link without that name would pass for another app's | The client takes no reply until it has the name. Its requests meanwhile are of a kind that gets the name again |
 | A request can overtake the finish, and gets a reset | Resets are doubted until the greeting, and then all is sent again |
+| A tester let welcomes pass, and no session's datagram. Each new opening put off the doubt of UDP, so a first request timed out | A client without a lease dials its oldest link once none has been let in for half a second |
 | A refused certificate needs a stream before there is a roster | The link dials the address that led to it. So does one behind a balancer |
 | A crowd's search in a stall sent four full datagrams a dial, and they waited for the node to wake | It taps, and sends the hello only to a node that answers |
 

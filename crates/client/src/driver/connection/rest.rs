@@ -57,6 +57,11 @@ impl Connection {
         self.path.as_ref().is_some_and(path::Path::has_datagram)
     }
 
+    /// Whether its node has welcomed it, and has not been heard in the session.
+    pub fn is_unopened(&self) -> bool {
+        self.is_resting() && self.path.as_ref().is_some_and(path::Path::is_unopened)
+    }
+
     pub fn is_resting(&self) -> bool {
         self.stream.is_none()
     }

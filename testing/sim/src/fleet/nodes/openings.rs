@@ -82,6 +82,7 @@ impl Node {
                 self.lobby.lock().unwrap().here(visitor, fitness)
             }
             Heard::Hello(visitor, _) => self.welcome(visitor, hello).await,
+            Heard::Finish(..) if self.loses_finishes.load(Relaxed) => return None,
             Heard::Finish(_, welcomed_at, finish) => {
                 self.greet(HANDSHAKE / 2).await;
                 self.handshakes.fetch_add(1, Relaxed);
