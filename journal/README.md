@@ -103,6 +103,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Spacing a silent crowd](spacing-a-silent-crowd.md)
 - [Sounding the network](sounding-the-network.md)
 - [A region goes](a-region-goes.md)
+- [Telling noise from a queue](noise-and-queues.md)
 - [The servers' links come first](the-servers-links-come-first.md)
 - [How clients come in](how-clients-come-in.md)
 - [Opening a session in datagrams](opening-in-datagrams.md)

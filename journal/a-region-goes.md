@@ -1,5 +1,7 @@
 # A region goes
 
+The client's own timing, and several of the numbers below, [gave way](noise-and-queues.md) after a run on real machines.
+
 At full size, nearly all late requests came while a region was cut off. A killed region, a deaf leader and a surge were far worse, although each leaves enough capacity.
 
 ## The rig

@@ -29,6 +29,7 @@ For the 6 s after the second region went, 10 to 40% of derives were late in most
 
 I first took the second for the main cause. No test had shown either, since the simulated fleet's nodes refuse everything as soon as the registry is down.
 Both drafts and their tests are in commit a29d4c7d, with switches for measuring that must go.
+The second draft has since landed, and a crowd's session in each region has ended the first cause: [99.97%](noise-and-queues.md#what-changed) are on time in the simulated fleet, if the last region has room.
 
 ## Overlapping the steps
 Witnesses let this case serve with no excuse, but put four more round trips in the row: a claim, its commit, a note and its commit.

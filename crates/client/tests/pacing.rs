@@ -137,7 +137,10 @@ async fn settled() -> (Cluster, Client) {
     let client = cluster.client();
     let abroad = || cluster.nodes[6..].iter().any(|node| node.connections() > 0);
     until("it has settled", async || {
-        abroad() && cluster.connections() == 3
+        // Its seed may not be one of the two nodes that it wants, and it dials those within 2 s.
+        let dials = total(&cluster, |seen| seen.dials);
+        tokio::time::sleep(Duration::from_millis(2500)).await;
+        abroad() && cluster.connections() == 3 && total(&cluster, |seen| seen.dials) == dials
     })
     .await;
     (cluster, client)

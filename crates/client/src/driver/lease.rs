@@ -28,6 +28,9 @@ use crate::{
 /// From the start of a renewal that fails at every node to the next. One that timed out has waited enough.
 const RETRY: Duration = Duration::from_millis(500);
 
+/// The most by which a renewal is brought forward, to save a packet.
+const EARLY: Duration = Duration::from_millis(500);
+
 pub(super) struct Leaseholder {
     trust: Arc<Trust>,
     held: Option<Held>,
@@ -139,9 +142,10 @@ impl Leaseholder {
         Some(self.renew_at? + LEASE_RENEWAL * u32::from(is_routine))
     }
 
-    /// Whether a renewal should start now.
-    pub fn begin_renewal(&mut self, can_wait: bool, now: Instant) -> bool {
-        let is_due = self.renew_at(can_wait).is_some_and(|at| at <= now);
+    /// Whether a renewal should start now. It `has_a_ride` in a datagram that is leaving anyway.
+    pub fn begin_renewal(&mut self, can_wait: bool, has_a_ride: bool, now: Instant) -> bool {
+        let lead = EARLY * u32::from(has_a_ride && self.is_held() && self.trouble.is_none());
+        let is_due = self.renew_at(can_wait).is_some_and(|at| at <= now + lead);
         if is_due {
             (self.renew_at, self.began) = (None, now);
         }

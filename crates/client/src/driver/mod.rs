@@ -125,7 +125,6 @@ pub(crate) fn start_with(
         watches: FxHashMap::default(),
         learnt: Arc::default(),
         last_id: 0,
-        renewal: 0,
         next_call: None,
     };
     login.into_iter().for_each(|it| driver.pool.await_login(it));
@@ -150,8 +149,6 @@ struct Driver {
     watches: FxHashMap<(LinkId, u64), mpsc::Sender<Result<Changes, Error>>>,
     learnt: Arc<Learnt>,
     last_id: u64,
-    /// The id of the last call for a lease.
-    renewal: u64,
     /// No call is due before this.
     next_call: Option<Instant>,
 }
@@ -293,11 +290,6 @@ impl Driver {
     }
 
     fn run_timers(&mut self, now: Instant) {
-        if self.lease.begin_renewal(self.is_sparing(now), now) {
-            let deadline = now + LEASE_LIFETIME;
-            self.start(Call::new(Operation::Lease, None, now, deadline), now);
-            self.renewal = self.last_id;
-        }
         self.pool.call_the_roll(!self.calls.is_empty(), now);
         if self.pool.upkeep_at() <= now {
             let calls = &self.calls;
@@ -311,6 +303,11 @@ impl Driver {
             self.next_call = None;
         } else if self.next_call.is_some_and(|next| next <= now) {
             self.advance_due_calls(now);
+        }
+        let (can_wait, has_a_ride) = (self.is_sparing(now), self.pool.has_a_ride());
+        if self.lease.begin_renewal(can_wait, has_a_ride, now) {
+            let deadline = now + LEASE_LIFETIME;
+            self.start(Call::new(Operation::Lease, None, now, deadline), now);
         }
     }
 

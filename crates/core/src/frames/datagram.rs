@@ -15,6 +15,7 @@ pub mod opening;
 pub mod pacer;
 pub mod sieve;
 pub mod sounder;
+pub mod stalled;
 
 use std::{borrow::Cow, net::IpAddr, time::Duration};
 

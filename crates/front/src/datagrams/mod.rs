@@ -13,7 +13,6 @@ mod reader;
 mod sessions;
 mod socket;
 mod soundings;
-mod stalled;
 mod survey;
 
 use std::{
@@ -38,6 +37,7 @@ use kedge_core::{
             Sieve,
             spared::{Pace, Spared},
         },
+        stalled::Stalled,
     },
     frames::{self, Reply, ReplyFrame},
     hello::{Hello, Need},
@@ -59,7 +59,6 @@ use self::{
     sessions::{Remote, SHARDS},
     socket::{Batch, Route, Socket},
     soundings::Network,
-    stalled::Stalled,
 };
 use crate::{
     connections::{DERIVE_SUM_SECONDS, must_go},
@@ -359,7 +358,8 @@ async fn answer(
             return;
         }
         answers.stated_ms = remote.stated_ms;
-        answers.state_queue(arrival.waited);
+        let queue = (port.pacer.lock()).queue(&mut remote.place, port.now(), arrival);
+        answers.state_queue(queue);
         remote.stated_ms = answers.stated_ms;
         remote.place.answered(port.now());
         (answers.out).extend(port.pause(&mut remote, arrival).unwrap_or_default());

@@ -20,7 +20,7 @@ impl Datagrams {
         pacer.sounder.note(batch.count, horizon);
         Network {
             wants_sounding: pacer.wants_sounding(self.lane.service.sessions(), self.port.now()),
-            wait: pacer.sounder.wait(),
+            wait: pacer.sounder.lasting_wait(),
         }
     }
 

@@ -108,7 +108,7 @@ async fn a_load_that_is_suddenly_near_the_capacity_is_on_time_from_its_start() {
 
 /// It is too short for a node to ask for pauses.
 #[tokio::test(start_paused = true)]
-async fn clients_that_feel_a_queue_share_datagrams_and_stay_on_time() {
+async fn clients_that_hear_of_a_queue_share_datagrams_and_stay_on_time() {
     let mut fleet = Fleet::used_to_tunnels(DEEP).await;
     fleet.change_tunnels(|it| it.each_packet = EACH_PACKET / 20);
     let calm = fleet.run(3, 3 * USUAL).await;
@@ -130,7 +130,7 @@ async fn known_issue_a_deep_queue_takes_ten_seconds_to_drain() {
         let span = fleet.run(10, USUAL).await;
         goodput += fleet.share(span).await * f64::from(TIMES) / 5.0;
     }
-    assert!(goodput > 0.09, "it has got worse: {goodput}");
+    assert!(goodput > 0.2, "it has got worse: {goodput}");
     assert!(goodput > 0.5, "most of the goodput is lost");
 }
 

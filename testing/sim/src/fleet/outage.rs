@@ -106,6 +106,30 @@ fn no_straggler_stays_late_after_two_regions_return() {
     }
 }
 
+/// The regions go 14 s apart, and the last loses its majority with the second. Returns the share on time in the 2nd to 5th second after that.
+async fn share_while_leases_last(lost: &[&str]) -> f64 {
+    let mut fleet = Fleet::on_machines(Udp::Open, true).await;
+    fleet.clients.truncate(CLIENTS / 4);
+    for (turn, region) in lost.iter().enumerate() {
+        fleet.run(14 * turn, USUAL).await;
+        fleet.stall(|entry| entry.region == *region, 100);
+    }
+    for node in &fleet.nodes {
+        node.confirm_in(Duration::from_millis(85));
+        tokio::spawn(node.clone().lose_registry(true, Duration::from_secs(100)));
+    }
+    let span = fleet.run(5, USUAL).await;
+    fleet.share(span.start + 1..span.end).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_without_a_majority_give_keys_on_time_while_leases_last() {
+    for lost in [&["region-0"][..], &["region-0", "region-1"]] {
+        let share = share_while_leases_last(lost).await;
+        assert!(share > 0.999, "{share} without {lost:?}");
+    }
+}
+
 /// Clients that have all but stopped asking must not be the slower for it.
 #[tokio::test(start_paused = true)]
 async fn a_fleet_falls_quiet_in_a_stall_and_is_on_time_a_second_after_it() {

@@ -1,28 +1,35 @@
 //! What a client does differently in a [crowd](crate::driver::credit::Credit::is_in_a_crowd).
 //!
 //! Whatever holds up one of its requests probably holds up everyone's, and their copies would double the packets just
-//! when the network is short. So it sends a copy no sooner than its deadline needs, and less while it feels a queue.
+//! when the network is short. So it sends a copy no sooner than its deadline needs, and less while its nodes state a queue.
 
 use std::time::Duration;
 
+use kedge_core::{frames::KEEPALIVE, timing::DERIVE_ON_TIME};
 use tokio::time::Instant;
 
-use super::Pool;
+use super::{Pool, SILENCE};
 use crate::driver::{
     lease::Leaseholder,
     link::{Health, Link, LinkId, Pace},
 };
 
 /// Beyond a node's distance. A shorter wait is likelier a burst than a failure.
-const LEAST_PATIENCE: Duration = Duration::from_millis(30);
-/// Three attempts of a read then still fit its time.
+const LEAST_PATIENCE: Duration = Duration::from_millis(50);
+/// Beyond a node's distance, most answers take less.
+const JITTER: Duration = Duration::from_millis(15);
+/// A last chance leaves this much for jitter, if it can, and is not taken with less than the second.
+const MARGIN: (Duration, Duration) = (Duration::from_millis(35), Duration::from_millis(5));
+/// Between the copies of a request that is in no hurry.
 const LEISURE: Duration = Duration::from_millis(600);
-/// The shortest queue at which it gathers requests, and for how many times that long.
-const GATHERS: (Duration, u32) = (Duration::from_millis(15), 3);
+/// Jitter alone can pass for so much of a queue.
+const NOISE: Duration = Duration::from_millis(4);
+/// It gathers requests for so many times as long as the rest.
+const GATHERS: u32 = 5;
 /// Less the node's distance. It leaves half of a derive's time for the queue.
 const LONGEST_GATHERING: Duration = Duration::from_millis(130);
 /// Behind so deep a queue a derive is late anyway, and is held for up to this long, so that the queue drains.
-const DEEP: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
+const DEEP: (Duration, Duration) = (Duration::from_millis(150), Duration::from_secs(1));
 
 impl Pool {
     /// For a derive at this node.
@@ -33,6 +40,18 @@ impl Pool {
         }
     }
 
+    /// What to expect at the link at `index`. Its own word may be old, and a crowd's nodes fill up together.
+    fn queue(&self, index: usize, now: Instant) -> Duration {
+        let last = self.links.iter().max_by_key(|it| it.heard);
+        let last = last.filter(|_| self.credit.is_in_a_crowd());
+        (self.links[index].queue(now)).max(last.map_or(Duration::ZERO, |it| it.queue(now)))
+    }
+
+    /// How much longer than usual an answer may take there, without anything being wrong.
+    pub fn queue_patience(&self, index: usize, now: Instant) -> Duration {
+        4 * self.queue(index, now)
+    }
+
     /// When a request that was `made` then should leave for the link at `index`, which is its best. While even that has a
     /// queue, requests wait for others to share their datagram.
     pub fn gather(&mut self, index: usize, made: Instant, now: Instant) -> Instant {
@@ -41,20 +60,26 @@ impl Pool {
         {
             return self.gathered_at;
         }
-        // A deep queue shows first as a derive that no node answers. One that a hedge has answered leaves its link slow.
+        // A deep queue shows first as a derive that no node has answered. One that a hedge has answered leaves its link slow.
         let awaits_derive = link.health < Health::Slow && !link.awaits_pong;
-        let overdue = link.unanswered_for(now).saturating_sub(link.quickest);
-        let (queue, most) = match awaits_derive && overdue >= DEEP.0 {
-            true => (overdue, DEEP.1),
-            false => (
-                link.queue(now),
+        let silence = link.unanswered_for(now);
+        let is_deep = awaits_derive && silence >= DERIVE_ON_TIME || self.is_swamped(now);
+        let (queue, most) = match (silence * u32::from(is_deep)).max(link.queue(now)) {
+            deep if deep >= DEEP.0 => (deep, DEEP.1),
+            _ => (
+                self.queue(index, now),
                 LONGEST_GATHERING.saturating_sub(link.quickest),
             ),
         };
-        if queue >= GATHERS.0 {
-            self.gathered_at = made + most.min(GATHERS.1 * queue);
-        }
+        self.gathered_at = made + most.min(GATHERS * queue.saturating_sub(NOISE));
         self.gathered_at
+    }
+
+    /// Whether every node is behind a deep queue, or seems so. Copies and pings would only keep that full.
+    pub fn is_swamped(&self, now: Instant) -> bool {
+        let is_deep =
+            |link: &Link| link.queue(now) >= DEEP.0 || link.unanswered_for(now) >= DERIVE_ON_TIME;
+        self.credit.is_in_a_crowd() && self.links.iter().all(is_deep)
     }
 
     /// A node has room.
@@ -62,12 +87,51 @@ impl Pool {
         self.gathered_at = self.gathered_at.min(now);
     }
 
-    /// How long a request makes no further copy, once it is at the link at `index` and at those `waiting`.
+    /// For a derive that was `sent` to the link at `index`. A queue at home is likely to be everywhere, and a refuge's is not.
+    pub fn overdue_at(&self, index: usize, sent: Instant, now: Instant) -> Instant {
+        let link = &self.links[index];
+        let queue = self.queue(index, now).saturating_sub(NOISE);
+        let queued = queue * if link.is_home() { 10 } else { 4 };
+        sent + link.round_trip() + JITTER + queued
+    }
+
+    /// For a derive that was `made` then: the next moment after which a region that it has not `tried` could no longer answer
+    /// it on time, and the index of the link there. One refuge is not enough, since any node has hiccups.
+    pub fn last_chance(
+        &self,
+        made: Instant,
+        overdue: Instant,
+        tried: impl Iterator<Item = LinkId> + Clone,
+        now: Instant,
+    ) -> Option<(Instant, usize)> {
+        if !self.credit.is_in_a_crowd() || self.is_paced(now) {
+            return None;
+        }
+        let tried = tried.filter_map(|id| self.link(id));
+        let is_ready = |link: &Link| {
+            link.connection.is_resting()
+                && link.can_take(Pace::Instant)
+                && link.health <= Health::Slow
+                && !link.is_paused()
+                && link.answers(now)
+                && tried.clone().all(|it| it.region() != link.region())
+        };
+        let chance = |(index, link): (usize, &Link)| {
+            let left = DERIVE_ON_TIME.checked_sub(link.quickest.saturating_add(link.queue(now)))?;
+            let at = overdue.max(made + left.saturating_sub(MARGIN.0));
+            (at.max(now) + MARGIN.1 < made + left).then_some((at, index))
+        };
+        let ready = self.links.iter().enumerate().filter(|it| is_ready(it.1));
+        ready.filter_map(chance).min()
+    }
+
+    /// How long a request makes no further copy, once it is at the link at `index` and at those `waiting`. Its next
+    /// would leave at this `age`.
     pub fn leisure(
         &self,
         index: usize,
         waiting: &[LinkId],
-        pace: Pace,
+        (pace, age): (Pace, Duration),
         lease: &Leaseholder,
     ) -> Duration {
         let region = self.links[index].region();
@@ -76,10 +140,28 @@ impl Pool {
         match pace {
             _ if !self.credit.is_in_a_crowd() => Duration::ZERO,
             Pace::Lease => lease.time_to_spare() / 4,
-            Pace::Read => LEISURE,
+            // Three attempts fit its time, and the third is seldom needed.
+            Pace::Read => LEISURE + LEISURE * waiting.len() as u32 / 2,
+            // It is late anyway.
+            Pace::Instant if age >= DERIVE_ON_TIME => LEISURE.max(age),
             // Two regions seldom fail together.
             _ if others.any(is_elsewhere) => LEISURE,
             _ => Duration::ZERO,
+        }
+    }
+
+    /// Whether a datagram is leaving that could carry the lease's renewal.
+    pub fn has_a_ride(&self) -> bool {
+        self.credit.is_in_a_crowd()
+            && self.links.iter().any(|it| it.connection.is_loading())
+            && self.links.iter().all(|it| !it.is_owed_renewal)
+    }
+
+    /// For how long, before a renewal goes there. That costs a packet more than a ride.
+    pub(super) fn spares_go_unheard(&self) -> Duration {
+        match self.credit.is_in_a_crowd() {
+            true => KEEPALIVE,
+            false => SILENCE,
         }
     }
 

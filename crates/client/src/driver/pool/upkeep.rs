@@ -75,7 +75,10 @@ impl Pool {
         if self.links.iter().all(|link| now - link.heard > SILENCE) || self.is_busy(now) {
             self.deaf_at = now;
         }
-        let is_paced = self.is_paced(now);
+        let (is_paced, unheard) = (
+            self.is_paced(now) || self.is_swamped(now),
+            self.spares_go_unheard(),
+        );
         for link in &mut self.links {
             let is_surplus =
                 link.health == Health::Leaving && stopgap.is_some_and(|(_, id)| id != link.id);
@@ -93,7 +96,7 @@ impl Pool {
                 false => now - link.pinged > KEEPALIVE / 2,
             };
             let is_kept = is_wanted(link) || is_refuge;
-            link.is_owed_renewal = rests && is_kept && now - link.heard > SILENCE;
+            link.is_owed_renewal = rests && is_kept && now - link.heard > unheard;
             // A node past its capacity ignores some sessions, and new ones would cost it a handshake each.
             let allowed = match (rests, now - self.deaf_at) {
                 (true, unexcused) if unexcused <= SILENCE => FORGOTTEN,
@@ -208,7 +211,7 @@ impl Pool {
         let sound = (self.links.iter()).filter(|it| it.health == Health::Sound && !it.outdated);
         let can_wait = self.credit.is_in_a_crowd() && sound.count() >= WARM_LINKS;
         let spread = match (
-            is_content && self.atlas.has_just_joined(node, now),
+            (is_content || can_wait && !self.is_busy(now)) && self.atlas.has_just_joined(node, now),
             is_stand_in || can_wait,
         ) {
             (true, _) => MOVE_SPREAD,
@@ -250,8 +253,7 @@ impl Pool {
         let best = &wanted[..wanted.len().min(WARM_LINKS)];
         for link in self.links.iter_mut().filter(|link| link.broken.is_none()) {
             let node = link.connection.incarnation;
-            let keeps_refusing =
-                link.health == Health::Refusing && now - link.since > 2 * PROBATION;
+            let keeps_refusing = link.has_refused() && now - link.since > 2 * PROBATION;
             if keeps_refusing && !best.contains(&node) && !link.outdated {
                 self.atlas.pass_over(node, now);
                 link.retire();

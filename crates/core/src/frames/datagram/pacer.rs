@@ -14,7 +14,10 @@ use super::{
     sieve::{QUEUE, Sieve},
     sounder::Sounder,
 };
-use crate::frames::{self, Reply, ReplyFrame};
+use crate::{
+    frames::{self, Reply, ReplyFrame},
+    lease::LEASE_RENEWAL,
+};
 
 /// A client's three nodes then give it just the turns that keep its lease. Beyond that, only the sieve helps.
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(20);
@@ -24,6 +27,8 @@ pub const TICK: Duration = Duration::from_millis(10);
 pub const BETWEEN_PASSES: Duration = Duration::from_millis(100);
 /// How often a node looks whether it has been stopped, or out of service. A shorter outage has slowed no client down.
 pub const PULSE: Duration = Duration::from_millis(250);
+/// After so long a loss of the registry, each client has had its keys all along, and has time left to renew its lease.
+pub const BEARABLE: Duration = LEASE_RENEWAL.checked_div(2).unwrap().saturating_mul(3);
 /// A shorter pause would gather nothing.
 const LEAST_PAUSE: Duration = Duration::from_millis(10);
 /// No burst brings a pause of this length.
@@ -85,6 +90,8 @@ pub struct Pacer {
 pub struct Place {
     told_at: Duration,
     waits_until: Duration,
+    /// The waits of its last two datagrams that were not in one queue together, and when the last was answered.
+    waits: ([Duration; 2], Duration),
 }
 
 /// How a datagram found its node.
@@ -97,7 +104,7 @@ pub struct Arrival {
 }
 
 impl Arrival {
-    /// It has `waited` in the node, and the `network`'s wait is [the sounder's](Sounder::wait).
+    /// It has `waited` in the node, and the `network`'s wait is [the sounder's](Sounder::lasting_wait).
     pub fn new(waited: Duration, network: Duration, sieve: &Sieve) -> Self {
         let (aim, share) = (sieve.aim(), sieve.share());
         Self {
@@ -128,6 +135,17 @@ impl Pacer {
         // Those that the sieve keeps out can't be told, so those that it lets in make room for them.
         let pause = self.line(now).div_f32(share).min(LONGEST_PAUSE);
         Some(pause).filter(|pause| *pause >= LEAST_PAUSE)
+    }
+
+    /// The queue to state in the answer to a datagram. One long wait is likelier a hiccup that is over, and would
+    /// keep the client from hedging in time.
+    pub fn queue(&self, place: &mut Place, now: Duration, arrival: Arrival) -> Duration {
+        let ([_, last], answered) = place.waits;
+        if now >= answered + arrival.waited {
+            place.waits = ([last, arrival.waited], now);
+        }
+        let [before, _] = place.waits.0;
+        before.min(arrival.waited).max(self.sounder.stated())
     }
 
     pub fn wants_sounding(&self, sessions: usize, now: Duration) -> bool {
@@ -296,6 +314,18 @@ mod tests {
         assert_eq!(pacer.backlog(MS * 4000, &sieve), QUEUE);
         pacer.pass_ended(MS * 4200);
         assert_eq!(pacer.backlog(MS * 4200, &sieve), Duration::ZERO);
+    }
+
+    #[test]
+    fn the_backlog_of_a_hiccup_is_not_stated_as_a_queue() {
+        let (pacer, mut place) = (Pacer::default(), Place::default());
+        let mut stated = |(now, waited): (u32, u32)| {
+            let arrival = Arrival::new(MS * waited, Duration::ZERO, &sieve());
+            pacer.queue(&mut place, MS * now, arrival).as_millis()
+        };
+        let hiccup = [(1000, 0), (2000, 200), (2001, 100), (2300, 0)];
+        assert_eq!(hiccup.map(&mut stated), [0; 4]);
+        assert_eq!([(3000, 30), (3300, 40)].map(stated), [0, 30]);
     }
 
     #[test]

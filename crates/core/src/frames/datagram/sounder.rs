@@ -2,12 +2,16 @@
 //!
 //! A client sends every [token](super::Message::Token) straight back. So the node sends a few of the sessions that it
 //! hears their token again, as a *sounding*. If most come back late, or many not at all, the network is *jammed*. That
-//! stands for a wait, to which the [pacer](super::pacer) responds as it does to one for the node's own thread.
+//! stands for a wait, to which the [pacer](super::pacer) responds as it does to one for the node's own thread. But first
+//! the node only states the queue that [stands](standing), since clients that share datagrams may be enough.
 //!
 //! Times are on any one clock.
 
+mod standing;
+
 use std::{collections::VecDeque, time::Duration};
 
+use self::standing::{Sounding, Standing};
 use super::{CROWD, SessionId, sieve::QUEUE};
 
 /// The least time, and the fewest datagrams, between two soundings. A jam halves the latter.
@@ -31,10 +35,10 @@ const LOST: Sign = Sign {
     aim: 0.05,
     jams: 0.25,
 };
-/// A delay that the last so many have all had is a queue that *stands*. That is the quickest sign, and the least sure.
-const STANDING_AMONG: usize = 3;
-/// So it only keeps clients from hedging, and in a jam also stops calls.
-const MOST_STANDING: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(16));
+/// In a jam, a queue that stands counts for this much at most. That stops calls, and lengthens no pause.
+const MOST_STANDING: Duration = Duration::from_millis(16);
+/// In this time, clients drain a burst's queue of up to this length by themselves. Pauses would overshoot, and keep them late for longer.
+const GRACE: (Duration, Duration) = (Duration::from_millis(2500), Duration::from_millis(500));
 /// A jam comes and goes while pauses are at their level, so it is remembered for this long.
 const REMEMBERED: Duration = Duration::from_secs(2);
 const COUNTED_OVER: Duration = Duration::from_secs(1);
@@ -56,7 +60,7 @@ pub struct Sounder {
     judged_at: Duration,
     /// The worse sign, as a multiple of its aim.
     pressure: f32,
-    standing: Duration,
+    standing: Standing,
     jam: Option<Jam>,
 }
 
@@ -65,15 +69,6 @@ pub struct Sounder {
 pub struct Way {
     token_left: Option<Duration>,
     shortest: Option<Duration>,
-}
-
-struct Sounding {
-    session: SessionId,
-    app: u64,
-    left: Duration,
-    /// By its session's shortest round trip.
-    due: Duration,
-    back: Option<Duration>,
 }
 
 /// Soundings that are not back so long `after` they were due, as a share `among` the last so many.
@@ -92,6 +87,8 @@ struct Jam {
     count: (usize, Duration),
     /// The most in a second, since that break.
     most: f32,
+    /// Until it has stood for its [`GRACE`].
+    has_grace: bool,
     /// Whether the last count was far below that.
     has_fallen: bool,
     /// Until when, and up to what share lost.
@@ -123,7 +120,7 @@ impl Sounder {
 
     /// A way that was first timed in a queue would hide that queue.
     pub fn can_use(&self, way: Way) -> bool {
-        way.shortest.is_some() || self.wait() < QUEUE / 2
+        way.shortest.is_some() || self.wait().max(self.standing.now()) < QUEUE / 2
     }
 
     /// The session's token is leaving. `app` is any number that tells its app from others.
@@ -161,10 +158,19 @@ impl Sounder {
         match self.is_jammed() {
             true => {
                 let wait = (QUEUE / 2).mul_f32(self.pressure).min(2 * QUEUE);
-                wait.max(self.standing.min(MOST_STANDING.1))
+                wait.max(self.standing.now().min(MOST_STANDING))
             }
-            false => self.standing.min(MOST_STANDING.0),
+            false => Duration::ZERO,
         }
+    }
+
+    /// The same, once it calls for pauses.
+    pub fn lasting_wait(&self) -> Duration {
+        self.wait() * u32::from(self.jam.as_ref().is_some_and(|it| !it.has_grace))
+    }
+
+    pub(super) fn stated(&self) -> Duration {
+        self.standing.stated()
     }
 
     pub(super) fn is_jammed(&self) -> bool {
@@ -172,18 +178,17 @@ impl Sounder {
     }
 
     fn judge(&mut self, now: Duration) {
-        self.judged_at = now;
+        let passed = now - std::mem::replace(&mut self.judged_at, now);
         let kept_for = self.jam.as_ref().map_or(KEPT_FOR.0, |_| KEPT_FOR.1);
         self.soundings.retain(|it| now < it.due + kept_for);
         let (late, lost) = (self.share(&LATE, now), self.share(&LOST, now));
         self.pressure = (late / LATE.aim).max(lost / LOST.aim);
-        let delays = (self.soundings.iter()).filter_map(|it| Some(it.back?.saturating_sub(it.due)));
-        self.standing = delays.take(STANDING_AMONG).min().unwrap_or_default();
+        self.standing.judge(&self.soundings, passed, now);
         if self.soundings.len() >= LATE.among && (late >= LATE.jams || lost >= LOST.jams) {
             self.jam.get_or_insert(Jam::new(now));
         }
         match &mut self.jam {
-            Some(jam) if self.pressure >= 1.0 => jam.stands(lost, now),
+            Some(jam) if self.pressure >= 1.0 => jam.stands(lost, self.standing.now(), now),
             Some(jam) if now < jam.stood.1 + REMEMBERED => jam.eases(now),
             _ => self.jam = None,
         }
@@ -220,13 +225,15 @@ impl Jam {
             stood: (now, now),
             count: (0, now),
             most: 0.0,
+            has_grace: true,
             has_fallen: false,
             excuse: None,
         }
     }
 
-    fn stands(&mut self, lost: f32, now: Duration) {
+    fn stands(&mut self, lost: f32, queue: Duration, now: Duration) {
         self.stood.1 = now;
+        self.has_grace &= now < self.stood.0 + GRACE.0 && queue < GRACE.1;
         (self.excuse).take_if(|(until, most_lost)| now >= *until || lost > *most_lost);
         let (count, since) = self.count;
         if now < since + COUNTED_OVER {
@@ -247,6 +254,7 @@ impl Jam {
     fn eases(&mut self, now: Duration) {
         *self = Self {
             stood: (now, self.stood.1),
+            has_grace: self.has_grace,
             ..Self::new(now)
         };
     }

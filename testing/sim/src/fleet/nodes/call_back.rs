@@ -52,10 +52,14 @@ impl Node {
         let mut is_up = self.registry.is_up.subscribe();
         while is_up.changed().await.is_ok() {
             self.registry.until_up().await;
-            let sessions = self.sessions.lock().unwrap().len();
-            (self.pacer.lock().unwrap()).serves_again(sessions, self.born.elapsed());
-            self.owes_calls.notify_one();
+            self.serves_again();
         }
+    }
+
+    pub(super) fn serves_again(&self) {
+        let sessions = self.sessions.lock().unwrap().len();
+        (self.pacer.lock().unwrap()).serves_again(sessions, self.born.elapsed());
+        self.owes_calls.notify_one();
     }
 
     pub(super) async fn call_back_after_stalls(self: Arc<Self>) {

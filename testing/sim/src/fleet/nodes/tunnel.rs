@@ -16,6 +16,7 @@ pub struct Tunnel {
     /// Added each way, whatever the load.
     pub delay: Duration,
     free_at: Instant,
+    pub packets: u32,
 }
 
 impl Tunnel {
@@ -25,7 +26,13 @@ impl Tunnel {
             depth,
             delay: Duration::ZERO,
             free_at: Instant::now(),
+            packets: 0,
         }
+    }
+
+    /// As when its machine's host lends the cores to others.
+    pub fn stop(&mut self, span: Duration) {
+        self.free_at = self.free_at.max(Instant::now()) + span;
     }
 
     /// When they will have passed, unless they are lost.
@@ -33,6 +40,7 @@ impl Tunnel {
         let now = Instant::now();
         (self.free_at < now + self.depth).then(|| {
             self.free_at = self.free_at.max(now) + self.each_packet * packets;
+            self.packets += packets;
             self.free_at + self.delay
         })
     }

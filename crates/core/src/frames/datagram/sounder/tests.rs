@@ -61,6 +61,32 @@ fn neither_one_app_nor_some_slow_clients_nor_a_little_loss_is_a_jam() {
 }
 
 #[test]
+fn a_queue_is_stated_at_once_and_brings_pauses_only_if_it_lasts_or_is_deep() {
+    for (delay_ms, is_deep) in [(100, false), (5000, true)] {
+        let mut node = Node::default();
+        node.run(1000, BUSY, |_| Some(0));
+        node.run(200, BUSY, |_| Some(delay_ms));
+        assert!(node.sounder.stated() >= 90 * MS);
+        node.run(800, BUSY, |_| Some(delay_ms));
+        assert_eq!(node.sounder.lasting_wait() >= QUEUE / 2, is_deep);
+        node.run(2000, BUSY, |_| Some(delay_ms));
+        assert!(node.sounder.lasting_wait() >= QUEUE / 2);
+    }
+}
+
+#[test]
+fn neither_one_app_nor_a_longer_way_is_stated_as_a_queue() {
+    let mut node = Node::default();
+    let uneven = |session: u64| Some(if session.is_multiple_of(2) { 0 } else { 300 });
+    for _ in 0..2000 {
+        node.run(1, BUSY, uneven);
+        assert_eq!(node.sounder.stated(), Duration::ZERO);
+    }
+    node.run(30_000, BUSY, |_| Some(20));
+    assert!(node.sounder.stated() < MS);
+}
+
+#[test]
 fn the_last_soundings_of_clients_that_have_left_are_no_jam_for_the_next() {
     let mut node = Node::default();
     node.run(40, BUSY, |_| None);
