@@ -205,7 +205,7 @@ impl Node {
         let (tail, view) = (self.tail(), &self.cx.view);
         match self.disk.ledger_mut() {
             // Only their word gets it a term, and by that the registry has every acknowledged write.
-            _ if view.policy.custody.witnesses.are_in_force() => Vec::new(),
+            _ if view.policy.custody.witnesses.are_in_force() => (Vec::new(), Vec::new()),
             Some(ledger) if view.format >= Format::V7 => {
                 let copies = tail.copy_into(ledger, view);
                 let cap = copies.last().map(|it| tail::cap(it, term, view.epoch));
