@@ -114,6 +114,10 @@ impl Replicas {
         }
     }
 
+    pub fn has_one_stood(&self, now: Duration) -> bool {
+        (self.slots.iter()).any(|it| it.stood.is_some_and(|at| now < at + PENALTY))
+    }
+
     /// The nearest that has lately answered without the leader, or else may be about to.
     pub fn likeliest_to_stand(&self, now: Duration) -> Option<u8> {
         let nearest_by = |when: fn(&Replica) -> Option<Duration>| {

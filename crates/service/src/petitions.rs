@@ -102,7 +102,7 @@ impl Service {
 
     async fn carry(&self, from: Source, petition: Petition) -> Result<Ruling, Error> {
         // Its client can do nothing meanwhile, so it had better try elsewhere.
-        if self.gate.standing().view.is_none() || self.gate.is_out_of_touch() {
+        if self.gate.standing().view.is_none() || self.gate.hears_no_quorum() {
             return Err(Refusal::NoRegistry.into());
         }
         let is_for_key = matches!(petition, Petition::Key);

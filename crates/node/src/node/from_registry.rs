@@ -13,6 +13,7 @@ use kedge_core::{
     log::Header,
     session::{Confirmed, Fenced, Stamp, ToNode, ToRegistry},
     status::Refusal,
+    timing::OUT_OF_TOUCH,
     view::{SignedView, View, ViewUpdate},
 };
 
@@ -46,7 +47,11 @@ impl Node {
         let nonces = self.permits.nonces_for(&self.rounds, self.cx.now);
         let report = self.rounds.is_report_due(&self.cx).then(|| self.report());
         let known = self.known();
-        let takes_stand = self.cx.view.format >= Format::V7 && self.permits.takes_stand();
+        // Logins are turned away once it is out of touch, unless it knows that a quorum stands.
+        let loses_touch = self.rounds.is_overdue()
+            && (self.knowledge).is_out_of_touch(self.cx.now + OUT_OF_TOUCH / 2);
+        let takes_stand =
+            self.cx.view.format >= Format::V7 && (loses_touch || self.permits.takes_stand());
         self.rounds.start(
             (epoch, takes_stand),
             nonces,

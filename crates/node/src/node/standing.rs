@@ -98,7 +98,11 @@ impl Node {
         let in_touch_until = (self.knowledge.confirmed_at).unwrap_or_default() + OUT_OF_TOUCH;
         let in_touch_ms = in_touch_until.saturating_sub(self.cx.now).as_millis() as u64;
         (self.cx.gate.in_touch_until_ms).store(self.cx.unix_ms.saturating_add(in_touch_ms), SeqCst);
-        // Clients' threads read its cache line, so it is written only when it changes.
+        // Clients' threads read their cache line, so these are written only when they change.
+        let has_stand = self.replicas.has_one_stood(self.cx.now);
+        if has_stand != self.cx.gate.has_stand.load(SeqCst) {
+            self.cx.gate.has_stand.store(has_stand, SeqCst);
+        }
         if out_of_touch != self.cx.gate.is_out_of_touch() {
             self.cx.gate.out_of_touch.store(out_of_touch, SeqCst);
         }

@@ -65,6 +65,7 @@ pub struct Gate {
     pub(crate) out_of_touch: AtomicBool,
     /// When, on the same clock, that will be set unless a confirm comes.
     pub(crate) in_touch_until_ms: AtomicU64,
+    pub(crate) has_stand: AtomicBool,
     pub(crate) is_cut_off: AtomicBool,
     pub distances: super::distances::Distances,
     pub(crate) is_starved: AtomicBool,
@@ -260,6 +261,7 @@ impl Gate {
             out_of_touch: AtomicBool::new(false),
             in_touch_until_ms: AtomicU64::new(0),
             is_starved: false.into(),
+            has_stand: AtomicBool::new(false),
             is_cut_off: AtomicBool::new(false),
             is_behind: AtomicBool::new(false),
             is_spare: AtomicBool::new(false),
@@ -340,6 +342,11 @@ impl Gate {
     /// Whether the registry's answers are overdue, so that a confirm would probably wait in vain.
     pub fn is_out_of_touch(&self) -> bool {
         self.out_of_touch.load(SeqCst)
+    }
+
+    /// The same for what needs no leader.
+    pub fn hears_no_quorum(&self) -> bool {
+        self.is_out_of_touch() && !self.has_stand.load(SeqCst)
     }
 
     /// Whether this node's view and time are the cluster's present ones.

@@ -83,3 +83,20 @@ fn at_format_6_no_stand_is_asked_for() {
     };
     assert_eq!([Format::V6, Format::V7].map(asks), [false, true]);
 }
+
+#[test]
+fn a_node_hears_a_quorum_for_as_long_as_it_stands_though_no_key_is_asked_for() {
+    let mut script = Script::serving_at(Format::V7);
+    let (gate, began) = (script.node.gate(), script.now);
+    while script.now < began + 3 * SECOND {
+        let round = script.begin_round();
+        if round.takes_stand {
+            script.tell(ToNode::Stands(round.id, present(&script)));
+        }
+        script.pass(SECOND / 10);
+        assert!(!gate.hears_no_quorum());
+    }
+    assert!(gate.is_out_of_touch());
+    script.pass(2 * SECOND);
+    assert!(gate.hears_no_quorum());
+}
