@@ -63,3 +63,5 @@ I first blamed the pauses for the tipping. Without them it tipped too, and only 
   Held answers then leave at 3,000 a second in each region, which fills four fifths of the network, and hedges do the rest. The simulated stall has fewer held answers, and does not show it. Untried: let held renewals leave after the reads, and slow both while a queue stands.
 - **A refuge at its capacity that stops for 300 ms** makes some hundreds late, since its clients and its neighbours have no room. A queue shows only near the limit, so no rule that follows queues can leave slack.
 - **A deep queue** still takes 7 s to drain. Its first second fills it.
+- **Two regions' return** took 6 s to 99% from their start in one run, in which the load lagged by up to 455 ms. The nodes served after about 2 s. The last region then had a queue of 300 ms for 3 s, since it sent twice what it heard: calls back, and held answers.
+- **The older heuristics** were not switched off one by one, and `Link` still has its fields. Only those that this page names were measured.
