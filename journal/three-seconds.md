@@ -1,6 +1,6 @@
 # Three seconds after a second region returns
 
-The target: nodes serve within 2 s of the moment that enough servers run, and 99% of requests are on time within 3 s. With witnesses the simulator [now meets the first half](#overlapping-the-steps), and real processes do in most orders. The next two sections are from before that.
+The target: nodes serve within 2 s of the moment that enough servers run, and 99% of requests are on time within 3 s. With witnesses the simulator [now meets the first half](#overlapping-the-steps), and real processes come close. The next two sections are from before that.
 
 ## Where the time goes
 `region-then-region.toml` and its like for three replicas, at commit 1dd3b341, which called no roll. There was one run for each ordered pair of regions, and the times are from the servers' logs.
@@ -56,6 +56,24 @@ The simulator's time until each node has taken a *write*, for the twelve orders 
 | A guest's snapshot leaves without a probe | 1.25 to 2.7 |
 | The claim leaves with the branch's entry. Nodes get their keys once it is admitted. No step waits for a tick. A node forgives the replica that held its question. It fetches from those that have run on. The first term has a second to anchor | 1.1 to 2.1 |
 | The branch really joins the first commit. Nodes answer the roll at once, and are told when the probation ends | 0.95 to 1.85 |
+
+### On real processes
+`region-then-region.toml` and its like for three replicas, with witnesses that lose power with their regions. A debug build, with one run of each order. The figure is the lab's pause of writes, in seconds, whose bound is 3.
+Four clusters shared six cores, on a machine with a load of over 100.
+
+| Down, then restarted | Five replicas | Three |
+|---|---|---|
+| us-east, us-west | **3.50** | **3.63** |
+| us-east, eu-west | 2.95 | 2.94 |
+| us-west, us-east | 2.11 | 2.20 |
+| us-west, eu-west | 2.09 | 2.12 |
+| eu-west, us-east | 2.23 | 1.87 |
+| eu-west, us-west | 1.73 | 1.48 |
+
+The first row has 140 ms between the regions that are left. I ran it once more, with two clusters on those cores and a load of about 35. Writes paused for 2.18 and 2.08 s, and the last node served after 2.09 and 1.94 s.
+So 2 s is about reached there, and only on a calm machine. No release build was timed, and no run broke a promise.
+
+A write's cost was timed only once, under that load of over 100, at 100 writes a second. The medians were 114 ms with witnesses and 117 without across three regions, and 48 and 53 in one. The machine's noise is larger than the 5% in question, so that settles nothing.
 
 ### What went wrong
 - **The branch missed the first commit.** The coordinator sent its empty entry at once, and Raft then holds all else until that is answered.
