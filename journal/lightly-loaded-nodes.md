@@ -9,21 +9,36 @@ At Harborline's 60 nodes a request cost the servers over 200 µs, against 50 on 
 | The same with 2,000 clients a node, in one region | 0.7 |
 | The median read across regions, with 2,000 clients a node | 1.1 round trips, for no more CPU |
 
+## The result
+**All three were missed,** the first and the last not by much. These are three runs of each build, in turn, on an idle machine of 32 cores. The later build, d186f14a, has other changes too. The last two clusters ran side by side.
+
+| | 0.6.0 | Now | Ratio |
+|---|---|---|---|
+| 12 nodes at 30,000 a second, cores | 8.06, 8.13, 8.29 | 4.97, 5.14, 5.36 | 0.63 |
+| Their median read and write, ms | 77 to 80; 85 to 88 | 72 to 73; 89 to 91 | |
+| 3 nodes with 6,000 clients across regions, cores | 2.66, 2.66, 2.66 | 2.43, 2.53, 2.54 | 0.95 |
+| Their median read, ms | 80.8, 80.6, 80.6 | 73.2, 73.1, 73.5 | 1.13 round trips |
+| The same in one region, µs a request | 50.5, 54.7, 53.7 | 59.3, 61.8, 62.3 | **1.15** |
+
+The changes here should not act on the last row, whose cause is not traced.
+
+A third of the reads are Europe's, so the median is the Americans' third quartile: 65 ms, 3.4 of the beat, and about 4.5 in the lab's proxies and the servers. A beat at every glance would give 71.5, for twice the rounds.
+
 ## Where it goes
-Twelve nodes and five replicas at 30,000 requests a second took 6.2 to 6.5 cores: client threads 36%, nodes' protocol 21%, their syncs 14%, replicas' protocol 21% and their syncs 3%.
+Of 0.6.0's 8.1 cores, client threads had 43%, nodes' protocol 19%, their syncs 14%, replicas' protocol 17% and their syncs 3%.
 
 The profile is flat. On the protocols' threads no function of Kedge's has 0.3%, and the scheduler and its locks have 29%. A replica spends 70 µs on each wake-up, to handle one small message. So the cost is the number of wake-ups.
 A node at this rate was just short of *busy*. It read its socket every millisecond, began a round for nearly each read, and sent each write on alone. So each write was a block, which costs every node three syncs.
 
 **The limit.** A bare UDP server takes 8 µs a request. What is fixed for a node is set by the waits that one accepts:
 
-| For each node and second | With these waits | Costs, by the profile |
+| For each node and second | With these waits | Costs, estimated |
 |---|---|---|
 | 437 looks at the socket | 1 ms for a derive | About 20 ms |
 | 140 rounds, each with four wake-ups at the node | 2 ms for a read | About 30 ms, and as much at the replicas |
 | 47 blocks | 10 ms for a write | About 30 ms |
 
-That is 44 µs a request, and 25 more for the request itself. So a third of 0.6.0's cost is the limit at these waits, and only if every beat makes one block and one round.
+That is 44 µs a request, and 25 more for the request itself. So a quarter of 0.6.0's 270 µs is the limit at these waits, and only if every beat makes one block and one round.
 
 ## Each change by itself
 Three nodes at 2,200 requests a second each, with 250 writes a second in all, as a large cluster has. One run each, on six cores of a busy machine, whose speed drifts by a tenth. Trust the counts. Each row includes those above it.
