@@ -23,5 +23,28 @@ Disks from before `witness remove` showed the last write that the removed witnes
 
 If the disks are from before a restart, the note's block is on a branch that they don't know, so the loss is shown as everything after version 0. The disks' own version would be right unless they hold an unacknowledged write of another branch, whose version may be the higher. So it stays overstated, as a known issue, until a note carries its branch's ancestry.
 
+## A named key's version was used before it was witnessed
+Another model found this through the agent. With two witnesses down, a key's creation or rotation ended with 504, and the next encrypt answered 200 under the new version. A rollback of every disk then went unnoticed, and that ciphertext never opened.
+Uses of keys are reads, and so had the exception above. But what a seed has sealed outlives the read. A generation of the master secret already waited for the witnesses.
+
+| Option | Verdict |
+|---|---|
+| Hold back every read after such a block, as [for a seed that no majority has](encrypted-under-an-unsaved-seed.md) | All reads would stop for as long as the witnesses are down |
+| Go on with the last witnessed version | This node may only lag: another may have acknowledged the rotation, and the old version may have leaked |
+| Refuse at once | It would fail a use that follows its own rotation at another node |
+| **The answer waits for that version's word, where it waits for its mark** | Chosen. Only the seeds that it takes count, so other keys and older versions go on. A leased use that meets one takes a confirm, and a lender waits as for its own client |
+
+The wait ends with 503 once the replica says that they are stalled, or after 3 s without news. From then on each such use is refused by itself, so the rest of its batch goes on. A wait also fails if the branch changes.
+
+A node used to ask for the witnessed version only while it had writes. Now it also asks while a key's last change is ahead of what it knows, and after a start it takes the whole state for such a change.
+A replica that restarts while two witnesses are down knows of no version, so after 150 ms the node asks all replicas.
+
+**Cost,** not measured. With witnesses, each node asks once for a block that changes a key. Without, there is no message, and one atomic load for each seed. No new format.
+
+**What stays.** A scheduled rotation goes ahead while two witnesses are down, and its key then makes nothing under its newest version until they return. The sequencer could put it off while they are stalled.
+If every replica restarts in turn meanwhile, a node that then restarts can use no named key, since nobody who runs knows how far they had come.
+
+**Test.** `witnesses::a_keys_version_is_used_only_once_it_is_witnessed`, on real processes.
+
 ## Open: a rollback that loses nothing
 Witnesses hear only of writes and orders, so they admit such disks. But clients and members remember later empty blocks, and object. Telling the witnesses of those would make every such rollback need an admin. The objection would have to say that it has no write, as it [would without witnesses](../../docs/known-issues.md).

@@ -5,6 +5,7 @@ use std::fs;
 use kedge_core::{trust::TrustRoot, wire};
 use kedge_net::{Badge, BootKey, Connection, Endpoint};
 use kedge_server::files::Stored;
+use serde_json::{Value, json};
 
 use crate::common::{
     Cluster, Load, Run, Server,
@@ -178,6 +179,83 @@ fn a_repeat_that_finds_nothing_to_do_still_waits_for_the_witnesses() {
     off.iter().for_each(|it| cluster.restart(it));
     assert!(apply(&cluster).ok().contains("Nothing to change"));
     assert!(import(&cluster).ok().contains("1 unchanged"));
+}
+
+#[test]
+fn a_keys_version_is_used_only_once_it_is_witnessed() {
+    let mut cluster = start();
+    let post = |it: &Cluster, node, path: &str, body: Value| {
+        let (curl, body) = (it.curl("demo", node), body.to_string());
+        curl.request("POST", &format!("/v1/{path}"), &[], body.as_bytes())
+    };
+    let change = |it: &Cluster, key: &str, body| post(it, 0, &format!("keys/{key}"), body);
+    let make = |it: &Cluster, node, op: &str, key: &str| {
+        post(
+            it,
+            node,
+            "use",
+            json!({"op": op, "key": key, "data": "YQ=="}),
+        )
+    };
+    let (create, rotate) = (json!({"action": "create"}), json!({"action": "rotate"}));
+    put(&cluster, "value");
+    change(&cluster, "still", create.clone()).ok();
+    change(&cluster, "sealer", create.clone()).ok();
+    change(
+        &cluster,
+        "signer",
+        json!({"action": "create", "kind": "p256"}),
+    )
+    .ok();
+    for node in 0..3 {
+        let version = change(&cluster, "still", rotate.clone()).json()["version"].take();
+        assert_eq!(
+            make(&cluster, node, "encrypt", "still").json()["version"],
+            version
+        );
+    }
+    let sealed = make(&cluster, 1, "encrypt", "sealer").json()["data"].take();
+
+    let off = cluster.manifest.witnesses[..2].to_vec();
+    off.iter().for_each(|it| cluster.kill(it));
+    std::thread::scope(|scope| {
+        for (key, body) in [("fresh", &create), ("sealer", &rotate), ("signer", &rotate)] {
+            let cluster = &cluster;
+            scope.spawn(move || assert_eq!(change(cluster, key, body.clone()).status, 504));
+        }
+    });
+    // Neither has heard a witness's word on these keys.
+    for server in [&cluster.manifest.registry[2], &cluster.manifest.nodes[2]].map(Server::clone) {
+        cluster.kill(&server);
+        cluster.restart(&server);
+    }
+    let changed = [
+        ("encrypt", "fresh", 1),
+        ("encrypt", "sealer", 2),
+        ("sign", "signer", 2),
+    ];
+    for node in 0..3 {
+        wait_until("an unchanged key's use", || {
+            make(&cluster, node, "encrypt", "still").status == 200
+        });
+        for (op, key, _) in changed {
+            assert_eq!(make(&cluster, node, op, key).status, 503, "{key} at {node}");
+        }
+        let public = cluster
+            .curl("demo", node)
+            .request("GET", "/v1/jwks/signer", &[], b"");
+        assert_eq!(public.status, 503);
+        let opening = json!({"op": "decrypt", "key": "sealer", "data": sealed});
+        assert_eq!(post(&cluster, node, "use", opening).json()["data"], "YQ==");
+    }
+
+    off.iter().for_each(|it| cluster.restart(it));
+    for node in 0..3 {
+        for (op, key, version) in changed {
+            let made = || Some(make(&cluster, node, op, key)).filter(|it| it.status != 503);
+            assert_eq!(wait_for("a use", made).json()["version"], version);
+        }
+    }
 }
 
 #[test]

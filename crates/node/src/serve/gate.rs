@@ -604,9 +604,9 @@ impl std::ops::Deref for GateOfRound {
     }
 }
 
-/// The last unmarked change that a permit's reads have touched. A copy of the permit has read nothing.
+/// The last unmarked change that a permit's reads have touched, and the last unwitnessed seed's version. A copy of the permit has read nothing.
 #[derive(Default)]
-pub(crate) struct AwaitedChange(AtomicU64);
+pub(crate) struct AwaitedChange(AtomicU64, AtomicU64);
 
 impl Clone for AwaitedChange {
     fn clone(&self) -> Self {
@@ -617,15 +617,17 @@ impl Clone for AwaitedChange {
 impl Permit {
     /// Ends once what was read with this permit may be shown, "not found" too. That is at once, unless it has just been written.
     pub async fn marked(&self) -> Result<(), Error> {
-        self.gate
-            .unmarked
-            .wait_for(self.awaited.0.load(SeqCst))
-            .await
+        let unmarked = &self.gate.unmarked;
+        (unmarked
+            .seeds
+            .wait_for(self.awaited.1.load(SeqCst), self.epoch))
+        .await?;
+        unmarked.wait_for(self.awaited.0.load(SeqCst)).await
     }
 
     /// Whether [`Self::marked`] has nothing to wait for.
     pub fn is_marked(&self) -> bool {
-        self.awaited.0.load(SeqCst) == 0
+        self.awaited.0.load(SeqCst) == 0 && self.awaited.1.load(SeqCst) == 0
     }
 
     /// A copy for one client's read, whose clock may [veto](kedge_core::clock) the answer.

@@ -11,4 +11,5 @@ pub mod rounds;
 pub(crate) mod time;
 pub(crate) mod trail;
 pub(crate) mod unmarked;
+pub(crate) mod unwitnessed;
 mod usage;

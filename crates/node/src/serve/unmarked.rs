@@ -24,6 +24,8 @@ use kedge_core::{
 };
 use rustc_hash::FxBuildHasher;
 
+use super::unwitnessed::Unwitnessed;
+
 /// Keys that share a slot only wait for each other's marks. A few hundred are unmarked at the highest rate of writes.
 const SLOTS: usize = 1 << 14;
 
@@ -36,6 +38,8 @@ pub(crate) struct Unmarked {
     marked_version: AtomicU64,
     /// The highest that a lender had marked when it answered this node.
     pub borrowed_version: AtomicU64,
+    /// What an answer under a named key waits for besides.
+    pub seeds: Unwitnessed,
     /// The last change that may have touched any key at all.
     last_of_all: AtomicU64,
     last_by_key: Box<[AtomicU64]>,
@@ -75,6 +79,7 @@ impl Unmarked {
             marked: 0.into(),
             marked_version: 0.into(),
             borrowed_version: 0.into(),
+            seeds: Unwitnessed::default(),
             last_of_all: 0.into(),
             last_by_key: (0..SLOTS).map(|_| 0.into()).collect(),
             waiting: Mutex::default(),

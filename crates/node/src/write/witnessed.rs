@@ -1,14 +1,15 @@
-//! The highest version that the witnesses have confirmed. A write is answered only up to there.
+//! The highest version that the witnesses have confirmed. A write is answered, and a named key's seed used, only up to there.
 
 use std::time::Duration;
 
 use kedge_core::{
     error::{Code, Error},
     session::{ToRegistry, Witnessed},
+    timing::CONFIRM_PATIENCE,
     view::View,
 };
 
-use crate::{context::Context, replicas::Replicas};
+use crate::{context::Context, replicas::Replicas, serve::unwitnessed::Word};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(150);
 /// The replica repeats that word several times a second.
@@ -20,6 +21,9 @@ pub(crate) struct Confirmation {
     known: (u64, u64),
     ask_at: Duration,
     stalled_until: Duration,
+    /// While named keys are ahead of what is known: since when, without news.
+    keys_wait_since: Option<Duration>,
+    shown: Word,
 }
 
 impl Confirmation {
@@ -30,6 +34,7 @@ impl Confirmation {
         }
         if word.version > self.version(view) {
             (self.known, self.ask_at) = ((word.branch, word.version), Duration::ZERO);
+            self.keys_wait_since = None;
         }
         self.stalled_until = match word.are_stalled {
             true => now + STALL_LAPSES,
@@ -46,11 +51,44 @@ impl Confirmation {
         }
     }
 
-    /// While writes wait. The question stays at the replica until it has news, so it costs a lone write no round trip.
-    pub fn ask(&mut self, replicas: &Replicas, cx: &mut Context) {
+    /// While writes or named keys wait. The question stays at the replica until it has news, so it costs a lone write no round trip.
+    pub fn ask(
+        &mut self,
+        has_writes: bool,
+        keys_version: u64,
+        replicas: &Replicas,
+        slots: usize,
+        cx: &mut Context,
+    ) {
         let known = self.version(&cx.view);
-        if known < u64::MAX && cx.every(&mut self.ask_at, ASK_AGAIN_AFTER) {
-            cx.tell_registry(replicas.best(cx.now), ToRegistry::AwaitWitnesses(known));
+        let since = (known < keys_version).then(|| self.keys_wait_since.unwrap_or(cx.now));
+        self.keys_wait_since = since;
+        if !(has_writes && known < u64::MAX || since.is_some())
+            || !cx.every(&mut self.ask_at, ASK_AGAIN_AFTER)
+        {
+            return;
+        }
+        // A replica that has restarted while they are down knows of no version, and another may.
+        let asks_all = since.is_some_and(|it| cx.now >= it + ASK_AGAIN_AFTER);
+        let best = replicas.best(cx.now);
+        for slot in (0..slots)
+            .map(|it| it as u8)
+            .filter(|it| asks_all || *it == best)
+        {
+            cx.tell_registry(slot, ToRegistry::AwaitWitnesses(known));
+        }
+    }
+
+    /// Tells the clients' threads. Call it before blocks are applied under a new view.
+    pub fn show(&mut self, is_over: bool, cx: &Context) {
+        let is_late = |since| cx.now < self.stalled_until || cx.now >= since + CONFIRM_PATIENCE;
+        let word = Word {
+            branch: cx.view.branches.since_epoch(),
+            version: self.version(&cx.view),
+            is_stuck: is_over || self.keys_wait_since.is_some_and(is_late),
+        };
+        if std::mem::replace(&mut self.shown, word) != word {
+            cx.gate.unmarked.seeds.tell(word);
         }
     }
 

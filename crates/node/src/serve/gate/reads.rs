@@ -26,7 +26,7 @@ use kedge_core::{
 use kedge_store::{Page, Queue, ReadError, Reader, Wanted, Which};
 
 use super::{Gate, Permit};
-use crate::serve::unmarked::Touched;
+use crate::serve::{unmarked::Touched, unwitnessed::Unwitnessed};
 
 /// Each costs a page of its own.
 const MAX_APPS_A_READ: usize = 8;
@@ -38,6 +38,9 @@ struct Judge<'a> {
     format: Format,
     /// By the names that it has judged.
     touched: Cell<Touched>,
+    seeds: &'a Unwitnessed,
+    /// The version of the last unwitnessed seed that it has taken, or 0.
+    unwitnessed: Cell<u64>,
 }
 
 /// Why a read has no answer.
@@ -193,10 +196,15 @@ impl Permit {
                 caller,
                 format: view.format,
                 touched: Cell::default(),
+                seeds: &right.unmarked.seeds,
+                unwitnessed: Cell::default(),
             };
             let mut result = read(&judge, &reader);
             if let change @ 1.. = right.unmarked.awaited_by(judge.touched.get()) {
                 self.awaited.0.fetch_max(change, SeqCst);
+            }
+            if let version @ 1.. = judge.unwitnessed.get() {
+                self.awaited.1.fetch_max(version, SeqCst);
             }
             if let Err(error) = self.check_ends(&reader) {
                 result = Err(error.into());

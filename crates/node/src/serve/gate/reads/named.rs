@@ -59,10 +59,13 @@ impl Keys<'_> {
             caller,
             format: view.format,
             touched: Default::default(),
+            seeds: &right.unmarked.seeds,
+            unwitnessed: Default::default(),
         };
         let unlocked = judge.unlock(&reader, uses).ok()?;
         let is_marked = right.unmarked.awaited_by(judge.touched.get()) == 0;
-        (is_marked && unlocked.iter().all(Result::is_ok)).then_some(unlocked)
+        (is_marked && judge.unwitnessed.get() == 0 && unlocked.iter().all(Result::is_ok))
+            .then_some(unlocked)
     }
 }
 
@@ -96,8 +99,21 @@ impl Judge<'_> {
                     .filter(|it| is_imported || it.context != ContextUse::Bound),
             }
         });
-        let versions = versions.collect();
+        let versions = Vec::from_iter(versions);
+        if let Some(last) = versions.iter().rfind(|it| it.public_key.is_some()) {
+            self.await_witnesses(&record, last.number.into())?;
+        }
         Ok(KeyInfo { state, versions })
+    }
+
+    /// For an answer that rests on the seeds up to this number.
+    fn await_witnesses(&self, record: &Record<()>, number: u64) -> Result<(), Error> {
+        let revision = record.revisions.iter().rfind(|it| it.number == number);
+        let awaited = self
+            .seeds
+            .awaited_by(revision.map_or(record.version, |it| it.version))?;
+        self.unwitnessed.update(|it| it.max(awaited));
+        Ok(())
     }
 
     fn unlock(&self, reader: &Reader, uses: &[KeyUse]) -> Result<Unlockings, Failure> {
@@ -136,7 +152,8 @@ impl Judge<'_> {
         let newest = record.revisions.last().map_or(0, |it| it.number);
         let find = |version: u32| {
             let number = if version == 0 { newest } else { version.into() };
-            seed(&seeds, number).ok_or_else(|| lacks(&record, number))
+            let seed = seed(&seeds, number).ok_or_else(|| lacks(&record, number))?;
+            self.await_witnesses(&record, number).map(|()| seed)
         };
         let [opening, making] = versions.map(|it| it.map(find).transpose());
         Ok(Unlocked {
