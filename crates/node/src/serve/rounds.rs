@@ -153,7 +153,7 @@ impl Rounds {
 
     pub fn start(
         &mut self,
-        (epoch, takes_stand): (u64, bool),
+        (epoch, takes_stand, second): (u64, bool, Option<u8>),
         nonces: Option<Hash>,
         report: Option<Report>,
         known: Known,
@@ -189,9 +189,7 @@ impl Rounds {
             })
         };
         cx.tell_registry(slot, confirm(report));
-        // The search for a replica that hears the leader may have led abroad.
-        let standing = replicas.likeliest_to_stand(cx.now);
-        if let Some(other) = standing.filter(|it| takes_stand && *it != slot) {
+        if let Some(other) = second.filter(|it| takes_stand && *it != slot) {
             cx.tell_registry(other, confirm(None));
         }
         cx.due(cx.now + MIN_PATIENCE);
