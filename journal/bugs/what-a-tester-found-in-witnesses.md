@@ -16,6 +16,7 @@ For orders, the status says whether the witnesses lack one, and `policy apply` a
 
 ## A wrong address was taken
 `witness set` tried each witness by its id, and the link at the old address answered. The next restart found none. Now a witness that still answers can't be given another address, and one that is silent is dialled only at the new one.
+That was half of it: a second tester showed that a link, or a dial, kept its first address. So after `witness remove` any address passed, and after one mistyped port the right one failed. A witness's links now end when it is sought elsewhere.
 Trying both addresses at once would take links that go by address, for a rare step.
 
 ## The loss was understated, or overstated

@@ -284,6 +284,18 @@ fn a_witness_gets_only_an_address_at_which_it_has_answered() {
 }
 
 #[test]
+fn a_link_from_an_earlier_try_proves_no_address_and_spoils_none() {
+    let cluster = start();
+    let witnesses = &cluster.manifest.witnesses;
+    let [first, second, third] = [0, 1, 2].map(|it| name(&witnesses[it]));
+    cluster.admin(&["witness", "remove"]).ok();
+    let astray = first.replace(&witnesses[0].address, &witnesses[1].address);
+    let set = |first: &str| cluster.admin(&["witness", "set", first, &second, &third]);
+    set(&astray).fails(6, "no witness with that id answers");
+    set(&first).ok();
+}
+
+#[test]
 #[should_panic(expected = "every write after version 0")]
 fn known_issue_a_loss_from_before_a_restart_is_overstated() {
     let mut cluster = start();

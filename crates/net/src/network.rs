@@ -151,8 +151,12 @@ impl Network {
         self.send_on(Route::Slot(slot), Some(address), frame::whole(message));
     }
 
-    /// Sends to exactly this witness, dialling `address` if no link to it is healthy.
+    /// Sends to exactly this witness, and only at this address: an answer is taken as proof of it.
     pub fn send_to_witness(&self, to: IncarnationId, address: &str, message: Bytes) {
+        let last = (self.table.lock().witness_addresses).insert(to, address.into());
+        if last.is_some_and(|it| it != address) {
+            self.close(to);
+        }
         self.send_on(Route::Witness(to), Some(address), frame::whole(message));
     }
 
@@ -187,8 +191,9 @@ impl Network {
         let mut table = self.table.lock();
         for lane in [Lane::Fast, Lane::Bulk] {
             let route = Route::Process(to, lane);
-            let dialling = table.dialling.remove(&Route::Node(to, lane));
-            for link in table.on(route).map(|(_, link)| link).chain(&dialling) {
+            let dialling =
+                [Route::Node(to, lane), Route::Witness(to)].map(|it| table.dialling.remove(&it));
+            for link in (table.on(route).map(|(_, link)| link)).chain(dialling.iter().flatten()) {
                 link.discard_queue();
                 link.closed.cancel();
             }

@@ -23,6 +23,8 @@ pub(crate) struct Table {
     /// Oldest first. A replica's or a key node's link is under both its routes.
     open: HashMap<Route, Vec<(Peer, Arc<Link>)>>,
     pub(crate) dialling: HashMap<Route, Arc<Link>>,
+    /// Where each was last sought.
+    pub(crate) witness_addresses: HashMap<IncarnationId, String>,
     shared: Arc<Shared>,
     max_strangers: usize,
 }
@@ -56,6 +58,7 @@ impl Table {
         Self {
             open: HashMap::new(),
             dialling: HashMap::new(),
+            witness_addresses: HashMap::new(),
             shared,
             max_strangers,
         }

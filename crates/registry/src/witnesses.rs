@@ -257,8 +257,16 @@ impl Registry {
                 it.address
             ));
         }
+        let asked = self.witnessing.asked(self.state());
+        let same = Vec::from_iter(
+            asked
+                .filter(|it| !members.iter().any(|new| new.id == it.id && new != *it))
+                .cloned(),
+        );
         let it = &mut self.witnessing;
         if it.candidates.0 != members {
+            // What one has said at another address proves nothing of this one.
+            it.records.keep_only(&same);
             it.ask_now();
         }
         it.candidates = (members.to_vec(), self.timer.now());
