@@ -53,3 +53,10 @@ Witnesses lift both waits.
 If the recovery gave up most members along with D and E, and all of those run on, nothing tells them from the restart that must be served. That is a limit in the trust model.
 
 **Tests.** The model `gaps`; `tests::gaps` and `old_disks_form_no_group…` in `crates/consensus`; `replicas_that_were_declared_dead_while_they_ran_call_the_roll` in the simulator.
+
+## What a review made of that
+A model that had not written this read it, and ran it. **It is no limit, so it is a known issue again.**
+
+- The case is wider. A plain `recover --dead` from old disks that name only 3 of 9 members gives nobody up, and the older value was served in 3 of 3 runs on real processes. The model `gaps` has no members, so it could not see that. The guarantee's second case was false as worded, and now excepts it.
+- D and E can't tell C's old disk from a restart, but they can tell an empty one.
+- "Must be served" is a choice: the table above has two sound designs. It is a trade for a replica's restart while a region is down.
