@@ -58,3 +58,5 @@ So the servers mostly wait, and they carry twice the target. What is late is the
 ## The next questions
 Since then sessions and logins open in datagrams, a login goes to the replica that has time, and clients hedge and go home otherwise. The rig had a tenth of the real late requests at a fault's start, so it can't say what those gain.
 That takes the same machines again, for one run with the region cut off and one with it killed. Load machines whose hosts withhold most in a short trial beforehand are left out.
+
+That run was worse, on worse hosts. So one more question replaces the second run: is it the hosts or the build? Both builds play `quarter-million-killed.toml` in turn on these machines, in half the time and with 250,000 secrets.
