@@ -938,3 +938,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [One replica took all of a region's logins](bugs/one-replica-took-a-regions-logins.md)
 - [What a tester found in the witnesses](bugs/what-a-tester-found-in-witnesses.md)
 - [Logins without a leader lasted a second](bugs/logins-without-a-leader-lasted-a-second.md)
+- [Seven scenes, and another deal of the dice](bugs/seven-scenes-and-another-deal.md)

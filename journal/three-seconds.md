@@ -79,4 +79,4 @@ A write's cost was timed only once, under that load of over 100, at 100 writes a
 - **The branch missed the first commit.** The coordinator sent its empty entry at once, and Raft then holds all else until that is answered.
 - **Nodes asked the dead.** I had them pass over peers that had just restarted, which left the region that was down as a first choice. A tail is asked for only once in 5 s, so one real run paused for 6.5 s. They now ask in the sequencer's region. And with witnesses no tail is proposed again at all.
 - **Haste without witnesses lost a race.** A revoked node that alone remembered its restoration objected 0.8 s after the restart. The cluster had by then gone on, which took an accepted loss to mend. No old disk names such a node, so nothing waits for it, and only the cold start's slowness had hidden that. So the branch joins the first commit only with witnesses.
-- That first version also drew one more random number in every election. Six more set scenes of the simulator then failed, most of them in `dropping`, and passed again without that draw. Two were the oracle's complaints under replicas that had gone back, and in two a slot was not dropped within 5 s. They are not traced, and may be bugs that other draws would show.
+- That first version also drew one more random number in every election. Six more set scenes of the simulator then failed, most of them in `dropping`, and passed again without that draw. Two were the oracle's complaints under replicas that had gone back, and in two a slot was not dropped within 5 s. [None was the draft's fault](bugs/seven-scenes-and-another-deal.md), and one shows a bug.

@@ -213,7 +213,10 @@ fn lose_frames(settles: Duration, is_hit: impl Fn(&str, usize, usize) -> bool) -
 }
 
 fn with_junk(nodes: usize, settles: Duration) -> Checked<World> {
-    let mut world = cluster(nodes, 0)?;
+    put_junk(cluster(nodes, 0)?, settles)
+}
+
+fn put_junk(mut world: World, settles: Duration) -> Checked<World> {
     world.set_load(None);
     world.run_for(2 * SECOND)?;
     let write = world.put("junk".into(), LARGE);

@@ -3,7 +3,7 @@
 use kedge_core::write::{Action, Condition, Write};
 use kedge_testkit::MemDisk;
 
-use super::{LARGE, SECOND, hit_frames, reads_junk, with_junk};
+use super::{LARGE, SECOND, cluster, hit_frames, put_junk, reads_junk};
 use crate::{
     clients::{Kind, Load, PROBE_CLIENT, app},
     disasters::{copy_disks, restart_from},
@@ -15,8 +15,14 @@ use crate::{
 /// Also returns the disks from before the damage. That must come once the registry has dropped the block, and
 /// before its echo.
 fn lose_a_record(nodes: usize) -> Checked<(World, Vec<(MachineId, MemDisk)>)> {
-    for twentieths in (4..12).rev() {
-        let mut world = with_junk(nodes, twentieths * SECOND / 20)?;
+    let moments = |seed| (4..12).rev().map(move |it| (seed, it));
+    for (seed, twentieths) in (0..4).flat_map(moments) {
+        let mut world = put_junk(cluster(nodes, seed)?, twentieths * SECOND / 20)?;
+        // If no node has applied it, all apps stop: see docs/known-issues.md.
+        let history = &world.oracle.history;
+        if history.newest_version(app(0).id(), "junk") == 0 {
+            continue;
+        }
         let whole = copy_disks(&world, world.nodes());
         hit_frames(&mut world, |_, _, values| values >= LARGE);
         world.run_for(10 * SECOND)?;

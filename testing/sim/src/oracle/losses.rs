@@ -61,7 +61,7 @@ impl World {
         Ok(())
     }
 
-    fn cut_back(&mut self, height: u64) {
+    pub(crate) fn cut_back(&mut self, height: u64) {
         self.oracle.history.cut_back(height);
         self.oracle.answers.is_closed = true;
         self.oracle.unacknowledged.clear();

@@ -88,6 +88,8 @@ pub(crate) struct Oracle {
     pub seeds_sent_to: BTreeSet<Pid>,
     keys: HashMap<(AppName, String), Vec<u8>>,
     news: HashMap<Pid, News>,
+    /// The registry has gone back to before them, so the revoked may answer each other.
+    pub are_revocations_forgotten: bool,
     /// By holder, asker, id and whether it is for a loan: whether a question first came after the asker's revocation.
     barred: HashMap<(Pid, Pid, u64, bool), bool>,
 }
@@ -198,7 +200,8 @@ impl World {
         if let Message::Ask { id, .. } | Message::Borrow { id, .. } = envelope.message {
             let is_loan = matches!(envelope.message, Message::Borrow { .. });
             self.oracle.questions += u64::from(!is_loan);
-            let is_revoked = self.revoked_at(from).is_some();
+            let is_excused = self.oracle.are_revocations_forgotten && self.revoked_at(to).is_some();
+            let is_revoked = self.revoked_at(from).is_some() && !is_excused;
             self.oracle
                 .barred
                 .entry((to, from, id, is_loan))

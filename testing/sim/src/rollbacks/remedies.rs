@@ -310,8 +310,12 @@ impl Stage {
 
     /// Any of those that the status offers. The admin stays with a choice while it is offered.
     fn node_to_keep(&mut self, text: &str) -> Option<NodeId> {
-        let offer = text.lines().find(|it| it.contains("--keep NODE"))?;
-        let nodes = self.world.nodes().map(|it| self.world.machines[it].node);
+        let mut nodes = self.world.nodes().map(|it| self.world.machines[it].node);
+        let Some(offer) = text.lines().find(|it| it.contains("--keep NODE")) else {
+            // Admins who take over a recovery have only the command that the status spells out.
+            let is_new = self.office.incident.terms().is_none();
+            return nodes.find(|it| is_new && text.contains(&format!("--keep {it}")));
+        };
         let offered = Vec::from_iter(nodes.filter(|it| offer.contains(&it.to_string())));
         let incident = &self.office.incident;
         let tried = incident.terms().and_then(|it| it.keep);
