@@ -939,3 +939,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [What a tester found in the witnesses](bugs/what-a-tester-found-in-witnesses.md)
 - [Logins without a leader lasted a second](bugs/logins-without-a-leader-lasted-a-second.md)
 - [Seven scenes, and another deal of the dice](bugs/seven-scenes-and-another-deal.md)
+- [What an export missed at the stewards](bugs/what-an-export-missed-at-stewards.md)

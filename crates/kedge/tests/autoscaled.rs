@@ -1,13 +1,20 @@
 //! The audit trails of nodes that come and go, and take their disks with them.
 
-use std::{collections::BTreeMap, fs, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::common::{
-    Cluster, Curl, Run as _, Running, kedge, own_address, settings::reconfigure, signal, wait_for,
-    wait_until,
+    Cluster, Curl, Run as _, Running, kedge, own_address,
+    settings::reconfigure,
+    signal,
+    snapshots::{copy, put_back},
+    wait_for, wait_until,
 };
 
 struct Spare {
@@ -195,4 +202,109 @@ fn where_every_node_may_go_a_steward_that_leaves_hands_on_what_it_keeps() {
     wait_until("a whole export", || export(&cluster, &mut lines) == 0);
     assert_eq!(reads(&lines), [("a", 1), ("b", 1), ("c", 1)].into());
     assert!(nodes_of(&lines, "gap").is_empty(), "{lines:?}");
+}
+
+#[test]
+fn a_node_that_is_killed_before_it_has_sealed_any_record_is_named() {
+    let (cluster, mut lines) = (Cluster::start(), Vec::new());
+    let [mut spare] = spares(&cluster);
+    let (id, data) = (spare.id.as_str().unwrap(), spare.folder.join("data"));
+    let head = || {
+        let verify = ["audit", "verify", "--json", "--node", id, "."];
+        cluster.admin(&verify).json()["chains"][0].clone()
+    };
+    wait_until("its chain's anchor", || !head().is_null());
+    // From here on it may serve, and no reader can tell whether it has.
+    spare.process.stop(Signal::KILL);
+    assert_eq!(head()["anchored"], 0);
+    fs::remove_dir_all(data).unwrap();
+    cluster.admin(&["node", "remove", id]).ok();
+    wait_until("its removal", || export(&cluster, &mut lines) != 5);
+    for _ in 0..3 {
+        assert_eq!(nodes_of(&lines, "unclosed"), [&spare.id]);
+        assert_eq!(export(&cluster, &mut lines), 0);
+    }
+}
+
+#[test]
+fn a_trail_that_the_registry_has_forgotten_is_read_from_its_steward() {
+    let (mut cluster, mut lines) = (Cluster::start(), Vec::new());
+    read(&cluster.curl("demo", 0), "early");
+    let with_replicas_stopped = |cluster: &mut Cluster, each: fn(&Path, &Path)| {
+        let replicas = cluster.manifest.registry.clone();
+        for (number, it) in replicas.iter().enumerate() {
+            cluster.stop(it, Signal::TERM);
+            let old = cluster.path(&format!("old-{number}"));
+            each(it.data.parent().unwrap(), &old);
+        }
+        replicas.iter().for_each(|it| cluster.restart(it));
+    };
+    with_replicas_stopped(&mut cluster, copy);
+    read(&cluster.curl("demo", 0), "between");
+    let [mut spare] = spares(&cluster);
+    read(&spare.curl, "forgotten");
+    assert!(spare.process.stop(Signal::TERM).success());
+    fs::remove_dir_all(&spare.folder).unwrap();
+    with_replicas_stopped(&mut cluster, put_back);
+    wait_until("the advice", || {
+        cluster.admin(&["status"]).text().contains("kedge recover")
+    });
+    cluster.admin(&["recover"]).ok();
+    (0..3).for_each(|node| read(&cluster.curl("demo", node), "late"));
+
+    wait_until("a whole export", || export(&cluster, &mut lines) == 0);
+    assert_eq!(export(&cluster, &mut lines), 0);
+    assert_eq!(reads(&lines).get("forgotten"), Some(&1));
+    let folders = (cluster.manifest.nodes.iter()).map(|it| it.data.to_str().unwrap());
+    let find = ["audit", "find", "--json", "--request-id", "forgotten"];
+    let found = cluster.admin(&Vec::from_iter(find.into_iter().chain(folders)));
+    assert_eq!(found.json()["found"][0]["node"], spare.id);
+}
+
+#[test]
+fn a_trail_whose_steward_was_dropped_is_awaited() {
+    let (mut cluster, mut lines) = (Cluster::with(&["--nodes", "4"]), Vec::new());
+    (cluster.admin(&["node", "minimum", "3", "--drop-silent"])).ok();
+    let [mut spare] = spares(&cluster);
+    read(&spare.curl, "last");
+    assert!(spare.process.stop(Signal::TERM).success());
+    let nodes = cluster.manifest.nodes.clone();
+    let copies = nodes.iter().map(|it| it.data.join("audit-of-others"));
+    let mut copies = copies.zip(&nodes).filter(|it| it.0.exists());
+    let steward = copies.next().unwrap().1;
+    // A slow steward is passed over, so others may have a copy too.
+    copies.for_each(|it| fs::remove_dir_all(it.0).unwrap());
+    cluster.stop(steward, Signal::TERM);
+    wait_until("the drop", || {
+        !cluster.status()["nodes"].to_string().contains(&steward.id)
+    });
+    assert_eq!(export(&cluster, &mut lines), 5);
+    assert!(nodes_of(&lines, "silent").contains(&&spare.id));
+
+    cluster.restart(steward);
+    wait_until("a whole export", || export(&cluster, &mut lines) == 0);
+    assert_eq!(reads(&lines), [("last", 1)].into());
+    assert!(nodes_of(&lines, "gap").is_empty(), "{lines:?}");
+}
+
+#[test]
+#[should_panic(expected = "it reports a gap that a steward can fill")]
+fn known_issue_a_leaver_that_returns_with_an_empty_disk_has_a_false_gap() {
+    let (cluster, mut lines) = (Cluster::start(), Vec::new());
+    let [mut spare] = spares(&cluster);
+    read(&spare.curl, "early");
+    wait_until("the registry to know of it", || {
+        let id = spare.id.as_str().unwrap();
+        let verified = cluster.admin(&["audit", "verify", "--node", id, "."]);
+        verified.text().contains("its end is cut off")
+    });
+    assert!(spare.process.stop(Signal::TERM).success());
+    fs::remove_dir_all(spare.folder.join("data")).unwrap();
+    spare.process = Running::serve("node", &spare.folder);
+    read(&spare.curl, "late");
+    wait_until("every node's trail", || export(&cluster, &mut lines) != 5);
+    assert!(
+        nodes_of(&lines, "gap").is_empty(),
+        "it reports a gap that a steward can fill"
+    );
 }

@@ -96,12 +96,13 @@ struct Place {
 }
 
 impl Place {
-    /// The registry's head is one batch ahead, with no record more, if the node closed that chain.
+    /// The registry's head is one batch ahead, with no record more, if the node closed that chain. The first batch may be empty too.
     fn left_open(&self, trail: &Trail) -> BTreeSet<Nonce> {
         let mut open = self.open.clone();
         for head in &trail.heads {
             let read = self.seen.chains.get(&head.chain);
-            if read.is_some_and(|it| it.records == head.records && it.batches < head.batches) {
+            if read.is_some_and(|it| it.records == head.records && it.batches.max(1) < head.batches)
+            {
                 open.remove(&head.chain);
             }
         }
@@ -148,13 +149,14 @@ impl Export {
         // The heads come first, so that a running node's files will soon be ahead of them.
         let awaited = run.cursor.trails.iter().filter(|it| it.1.was_silent);
         let nodes = (members.nodes.iter().map(|it| it.node)).chain(awaited.map(|it| *it.0));
-        let trails = registry.audit(nodes.chain(members.absent.iter().copied()).collect())?;
+        let mut trails = registry.audit(nodes.chain(members.absent.iter().copied()).collect())?;
         // Asked again, or a node that has joined meanwhile would seem to have left.
         let (branches, members) = (members.branches, registry.members()?);
         if members.format >= Format::V7 {
             run.tenures(&registry)?;
         }
         let mut fetcher = Fetcher::new(operator, &registry, &members);
+        trails.extend(fetcher.trails_besides(&trails)?);
         let written_by = Instant::now() + DISK_PATIENCE;
         for trail in trails {
             if trail.ended_ms.is_some_and(|it| it < run.since_ms) {
@@ -480,11 +482,15 @@ impl Run {
         {
             self.cursor.unrecorded = passed_version.max(self.cursor.unrecorded);
             let Place { seen, open, .. } = self.cursor.trails.entry(*node).or_default();
-            let has_grown = seen.chains.insert(chain, end) != Some(end) && end.records > 0;
+            let earlier = seen.chains.insert(chain, end);
+            let has_grown = earlier != Some(end) && end.records > 0;
+            // † A node serves once its first batch is anchored, although that may hold no record.
+            let is_bare = |it: &AuditHead| (it.chain, it.batches, it.records) == (chain, 1, 0);
+            let has_begun = earlier.is_none() && (end.batches > 0 || heads.iter().any(is_bare));
             seen.kept.retain(|it| !unfinished.contains(it));
             if closed {
                 open.remove(&chain);
-            } else if has_grown {
+            } else if has_grown || has_begun {
                 open.insert(chain);
             }
             if let Some(time_ms) = followed_ms.filter(|_| open.remove(&chain)) {

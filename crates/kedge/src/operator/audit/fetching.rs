@@ -9,7 +9,7 @@ use kedge_core::{
     ids::{NodeId, Nonce},
     wire,
 };
-use kedge_registry::admin::{Member, Members};
+use kedge_registry::admin::{Member, Members, Trail};
 use kedge_server::errand::Errand;
 use tempfile::TempDir;
 
@@ -17,12 +17,14 @@ use crate::operator::{Operator, Registry};
 
 /// What a file takes at the least.
 const BLOCK_BYTES: u64 = 4 << 10;
+/// A steward's host can name any number.
+const NODES_IN_A_CALL: usize = 1024;
 
 pub struct Fetcher<'a> {
     operator: &'a Operator,
     registry: &'a Registry,
     members: &'a Members,
-    /// They are asked once, and only if a trail's own node can't be.
+    /// They are asked once.
     stewards: Option<Stewards<'a>>,
 }
 
@@ -65,6 +67,26 @@ impl<'a> Fetcher<'a> {
         Ok(outcome.map(|()| fetched))
     }
 
+    /// † After a rollback of the registry, only stewards know of some trails.
+    pub fn trails_besides(&mut self, known: &[Trail]) -> Result<Vec<Trail>> {
+        if self.members.format < Format::V7 {
+            return Ok(Vec::new());
+        }
+        let stewards = self.stewards.insert(self.ask_who_keeps()?);
+        let known = BTreeSet::from_iter(known.iter().map(|it| it.node));
+        let kept = stewards.by_trail.keys().copied();
+        let mut trails = Vec::new();
+        for nodes in Vec::from_iter(kept.filter(|it| !known.contains(it))).chunks(NODES_IN_A_CALL) {
+            // A node that has joined meanwhile has a head or a slot, and is for the next run.
+            let (all, now) = (self.registry.audit(nodes.into())?, self.registry.members()?);
+            let has_slot =
+                |id| now.absent.contains(&id) || now.nodes.iter().any(|it| it.node == id);
+            let is_forgotten = |it: &Trail| it.heads.is_empty() && !has_slot(it.node);
+            trails.extend(all.into_iter().filter(is_forgotten));
+        }
+        Ok(trails)
+    }
+
     /// What the other nodes keep of this one's trail.
     pub fn copies(&mut self, node: NodeId, seen: &Seen) -> Result<Fetched> {
         let mut fetched = Fetched::default();
@@ -97,7 +119,8 @@ impl<'a> Fetcher<'a> {
                 Err(_) => _ = silent.insert(node),
             }
         }
-        silent.extend(&self.members.absent);
+        // † A dropped node may return with the only copy.
+        silent.extend(self.members.absent.iter().chain(&self.members.dropped));
         Ok(Stewards { by_trail, silent })
     }
 
