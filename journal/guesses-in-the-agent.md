@@ -40,6 +40,20 @@ A renewal that is refused ends the entry, and an outage leaves it.
 A node gives an instance 4,096 keys until a quorum check has passed, which is what bounds a revoked client at a frozen node. So the limit is 4,096 keys a round trip at each node: 60,000 a second at 68 ms.
 Batches of 1,000 in a row ask for 230,000, and must stall. But the check began only at 2,048, so that two batches fitted in a round trip, and not four. It now begins after each 1,000.
 
+## Figures
+Three regions with round trips of 65, 80 and 140 ms, on one machine of 32 cores, through hvac, boto3 and Kedge's Python client. 0.6.0 and 5e17d6a4 took turns, three runs each.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| Transit's sign, and `VerifyMac`: median, ms | 137 to 139 | 70 to 71 |
+| Transit's verify, and `Verify` | 70 to 72 | 2.2 to 2.5 |
+| A KV write with `cas`, and `PutSecretValue`, in a row | 142 to 143 | 72 to 76 |
+| `BatchGetSecretValue` of two | 138 to 139 | 71 to 72 |
+| A read each 60 ms under `--cache-secrets 2`: p99, ms | 70 to 71 | 3.8 to 7.3 |
+| An encryption by alias each 60 ms | 72 to 73 | 4.6 to 5.7 |
+| Batches of 1,000 derives, 20 ms apart: % over 30 ms | 18 to 20 | 0 |
+| The same with no pause | 22 to 27 | 14 to 22 |
+
 ## The test
 `python/tests/test_round_trips.py` counts the checks and writes that clients waited for, from the nodes' metrics. It takes the fewest of several tries, since renewals fall between.
 It also showed that Kubernetes' `Encrypt` reads first, on purpose, and that a rotation does, for the key's kind.

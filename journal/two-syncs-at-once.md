@@ -33,6 +33,8 @@ Otherwise the file follows the log, as before. No format changes.
 
 So a lone write takes 0.75 of 0.6.0's time, and the file now costs nothing that can be measured. I had expected more from fewer syncs on the shared disk.
 
+A second series, of 5e17d6a4 on a less steady host, gave 2.88, 3.44 and 2.77 ms against 5.62, 4.05 and 3.92, or 0.71.
+
 ## What is left
 The aim was 0.65, and twice and four times etcd's rates. With 1.5 and 3.4 times, all three are missed.
 
