@@ -1,241 +1,30 @@
 # The journal
 
-One file for each design decision: the problem, the options with their numbers, and the wrong guesses. Within a subject, later files build on or replace earlier ones.
+One file for each design decision and each bug: the problem, the options with their numbers, and the wrong guesses.
 
-## Foundations
-- [Anchor the data in the registry](anchor-the-data-in-the-registry.md)
-- [What similar systems teach](what-similar-systems-teach.md)
-- [The first working version](first-working.md)
-- [Changing a format](changing-a-format.md)
-- [Share a thread between a protocol and its links](share-a-thread-between-protocol-and-links.md)
-- [The layout](the-layout.md)
-- [Migrating clusters from before format 4](migrating-old-clusters.md)
-- [The registry serves only formats 4 and 5](one-format-in-the-registry.md)
-- [Agents and libraries from before 0.6.0](old-clients.md)
-- [Serving only formats 6 and 7](serving-only-formats-6-and-7.md)
-- [The library and clusters below format 6](deleting-the-clients-format-checks.md)
+## Today's design
+| To understand | Read |
+|---|---|
+| Why a node's disk is only a cache | [Anchor the data in the registry](anchor-the-data-in-the-registry.md), [the storage engine](storage-engine.md) |
+| How the registry survives its hosts | [Restarts from untrusted disks](restart-the-registry-from-untrusted-disks.md), [names for its histories](name-the-registrys-histories.md), [time](time-that-hosts-control.md) |
+| What a rollback can and can't do | [The guarantee](the-guarantee.md), [foundings](foundings.md), [witnesses](an-outside-witness.md) |
+| Revocation | [Without trusting a node's clock](revoke-without-trusting-a-clock.md), [custody](custody.md) |
+| A write | [In one round trip](writes-in-one-round-trip.md), [two ways for a block](two-ways-for-a-block.md), [reads wait for marks](reads-wait-for-marks.md) |
+| A crowd of clients | [Datagrams](datagrams.md), [their opening](opening-in-datagrams.md), [servers set the pace](servers-set-the-pace.md), [a region goes](a-region-goes.md) |
+| What is slow, and what is open | [Where the time goes](where-the-time-goes.md), [toward 0.7.0](toward-0.7.0.md) |
 
-## The registry
-- [Take Raft's core from a library, and nothing around it](raft-library.md)
-- [Restart the registry from untrusted disks](restart-the-registry-from-untrusted-disks.md)
-- [A region, and then a replica](a-region-and-then-a-replica.md)
-- [Slots on duty: a cold start that does not wait for the dead](slots-on-duty.md)
-- [Three seconds after a second region returns](three-seconds.md)
-- [Losing the leader's region](losing-the-leaders-region.md)
-- [When to end a term](ending-a-term.md)
-- [Back from an outage](back-from-an-outage.md)
-- [Links that keep breaking](links-that-keep-breaking.md)
-- [Time that hosts control](time-that-hosts-control.md)
-- [One genesis, even after a restore](one-genesis.md)
-- [Rebuilding the registry from the key nodes](recover.md)
-- [Names for the registry's histories](name-the-registrys-histories.md)
-- [An order is planned once](an-order-is-planned-once.md)
-- [Foundings: a recovery that guesses nothing](foundings.md)
-- [Evidence carries the registry's signature](signed-evidence.md)
-- [A recovery proves that it keeps every whole state, or the admins name one](keep-every-whole-state.md)
-- [Dropping silent members](dropping-silent-members.md)
-- [Starved servers](starved-servers.md)
-- [No time-out gives up a member](no-time-out-gives-up-a-member.md)
-- [Two roll calls after a cold start, and why neither was merged](two-roll-calls.md)
-- [One guarantee against rollbacks](the-guarantee.md)
-- [An outside witness](an-outside-witness.md)
-- [An oracle with one excuse](an-oracle-with-one-excuse.md)
+## By area
+| | |
+|---|---|
+| The core | [Design and formats](index/design.md), [the registry](index/registry.md), [recovery](index/recovery.md), [writes](index/writes.md), [storage](index/storage.md) |
+| Requests | [Clients and overload](index/clients.md), [a request's cost](index/cost.md), [the agent](index/agent.md) |
+| Features | [Secrets and keys](index/secrets.md), [identity and rights](index/rights.md), [the audit trail](index/audit.md), [backups and imports](index/backups.md) |
+| The work | [Using and running it](index/operating.md), [testing](index/testing.md), [measuring](index/measuring.md) |
 
-## Writes
-- [The relay tree](relay-tree.md)
-- [A shorter write](a-shorter-write.md)
-- [Two syncs at once](two-syncs-at-once.md)
-- [Writes in one round trip](writes-in-one-round-trip.md)
-- [One round trip from every region](a-write-from-every-region.md)
-- [What limits writes](the-sequencers-thread.md)
-- [A write, off the sequencer's thread](a-write-off-the-sequencers-thread.md)
-- [Values from the first node](values-from-the-first-node.md)
-- [A put on the record's bytes](a-put-on-the-bytes.md)
-- [Writes at saturation](striping.md)
-- [Two ways for a block](two-ways-for-a-block.md)
-- [Too many writes](too-many-writes.md)
-- [One app's flood of writes](a-flood-of-writes.md)
-- [One admission for writes](one-admission-for-writes.md)
-- [A write sent again to a revoked sequencer](a-write-sent-again.md)
-- [A write from a lost future](a-write-from-a-lost-future.md)
-- [A connected majority](a-connected-majority.md)
-- [A read waits for the mark of what it read](reads-wait-for-marks.md)
-- [A longer way, or a queue](a-longer-way-or-a-queue.md)
+Each entry has the release that first had it, and a status. It is *current* while its choice or fix stands, *replaced* once a later entry's does, and *rejected* if it never landed.
+Areas and statuses are model-labelled, mostly from titles, and an entry that is replaced only in part counts as current.
 
-## Storage and catching up
-- [The storage engine](storage-engine.md)
-- [A large store: opening it, and its memory](a-large-store.md)
-- [Copying the state](state-copy.md)
-- [Catching up by bytes](catch-up.md)
-- [The join window](join-window.md)
-- [Full disks](full-disks.md)
-- [When every store is damaged](pooling-damaged-stores.md)
-- [Derives before the data](derives-before-the-data.md)
-- [A stuck disk is emptied by hand](a-stuck-disk-is-emptied-by-hand.md)
-- [One folder for each process, and a note outside it](one-folder-and-a-note.md)
-- [A node's disk and its join are enums](disk-and-join-states.md)
-- [A node that is behind reads through a member](borrowed-reads.md)
-- [Compact later while the disk has room](compact-later.md)
-
-## Clients and overload
-- [Hedge and spread from the client](hedge-and-spread-from-the-client.md)
-- [A new client's first answer](a-new-clients-first-answer.md)
-- [The beacon](the-beacon.md)
-- [A crowd that redials](a-crowd-that-redials.md)
-- [Storms from the library](storms-from-the-library.md)
-- [Ending the feedback](ending-the-feedback.md)
-- [Resumed TLS, which lost](resumed-tls.md)
-- [Datagrams](datagrams.md)
-- [Datagrams past a node's capacity](datagrams-past-capacity.md)
-- [Too many clients](too-many-clients.md)
-- [A whole Harborline on one machine](a-whole-harborline.md)
-- [Clients without the library, when a region is cut off](a-cut-or-an-election.md)
-- [Sharing a node between apps](sharing-a-node.md)
-- [Retry-After, and long jobs under a rate](a-wait-that-is-true.md)
-- [A client's clock vetoes, and never decides](a-clients-clock-vetoes.md)
-- [The clients tell their time with each read](clients-tell-their-time.md)
-- [One table of retry scenarios for both clients](one-table-of-retries.md)
-- [A recipe that stays near](a-recipe-that-stays-near.md)
-- [A toll for each packet](a-toll-for-each-packet.md)
-- [One way to look up names, connect and listen](one-way-to-connect.md)
-- [Servers set the pace](servers-set-the-pace.md)
-- [The pace, measured apart from its design](the-pace-measured-apart.md)
-- [Spacing a silent crowd](spacing-a-silent-crowd.md)
-- [Sounding the network](sounding-the-network.md)
-- [A region goes](a-region-goes.md)
-- [Telling noise from a queue](noise-and-queues.md)
-- [The servers' links come first](the-servers-links-come-first.md)
-- [How clients come in](how-clients-come-in.md)
-- [Opening a session in datagrams](opening-in-datagrams.md)
-- [A login in an opening](a-login-in-an-opening.md)
-
-## A request's cost
-- [The client port's threads, rounds and overload](the-client-port.md)
-- [One confirm round for all client threads](one-round-for-all-threads.md)
-- [The cost of a plain derive, and the library's transport](the-cost-of-a-plain-derive.md)
-- [Plain derives without hyper's server](plain-derives-without-hyper.md)
-- [The cost of a derive through the agent](the-cost-of-the-agent.md)
-- [Guesses in the agent](guesses-in-the-agent.md)
-- [HTTP/2's late bodies, the agent's wake-ups, and long reads](wake-ups-and-late-bodies.md)
-- [A lease for plain clients](a-lease-for-plain-clients.md)
-- [Checks without the leader](checks-without-the-leader.md)
-- [The floor of plain clients in a cut](the-floor-of-plain-clients.md)
-- [One caller through each interface](one-caller-through-each-interface.md)
-- [One function answers a request](one-way-for-a-request.md)
-- [What a fleet's request costs](a-fleets-request.md)
-- [Lightly loaded nodes, and a far read's wait](lightly-loaded-nodes.md)
-- [Winning back what the fixes cost](waits-for-memory.md)
-- [Reads wait as bytes, and marks wait for the next block](reads-wait-as-bytes.md)
-- [Many watches](many-watches.md)
-- [Plain HTTP in one round trip](plain-http-in-one-round-trip.md)
-
-## Identity and rights
-- [Who a client is](who-a-client-is.md)
-- [Logging in](logging-in.md)
-- [Roles in the certificate, and shares as a folder](roles-and-shares.md)
-- [Revoke without trusting a node's clock](revoke-without-trusting-a-clock.md)
-- [Revoking clients at no cost to the others](revoking-without-a-new-term.md)
-- [One admin cuts off, and the threshold destroys](one-admin-cuts-off.md)
-- [One path for every admin change](one-path-for-admin-changes.md)
-- [Reads wait for the audit trail's anchor](reads-wait-for-the-trails-anchor.md)
-
-## Keys and secrets
-- [Making the threshold guard the keys, and not only the rules](custody.md)
-- [Replacing the registry's root](replacing-the-root.md)
-- [Backups that only m of n can open](backups.md)
-- [A backup on several threads](a-backup-on-several-threads.md)
-- [Rotating the master secret](rotation.md)
-- [Named keys](named-keys.md)
-- [Leased decrypts](leased-decrypts.md)
-- [Derives without leases](derives-without-leases.md)
-- [Small jobs stay small](small-jobs-stay-small.md)
-- [Safe deletes](safe-deletes.md)
-- [Rotating on a period](rotating-on-a-period.md)
-- [Policy as a file](policy-as-a-file.md)
-- [Work that grows with the policy](work-that-grows-with-the-policy.md)
-- [A history for each secret](a-history-for-each-secret.md)
-- [Writers, ten versions, and a rollback](history-for-everyone.md)
-- [An audit trail that its host can neither read nor cut](audit-trail.md)
-- [A destroyed value's kind is stored in its record](a-stored-kind.md)
-- [A failover reuses no number](numbers-across-failovers.md)
-- [Numbers leap by chance, when they are first used](numbers-leap-by-chance.md)
-- [AWS's protocols in the agent](aws-protocols.md)
-- [Keys from elsewhere](imported-keys.md)
-- [Signing a digest](signing-a-digest.md)
-- [RSA and P-384](rsa.md)
-- [Vault's mounts, KV version 1, and imports with history](vault-mounts.md)
-- [One address for Vault's clients](one-address-for-vaults-clients.md)
-- [What a platform still lacks](what-a-platform-still-lacks.md)
-- [Letting one more service in](letting-one-more-service-in.md)
-- [A trail that outlasts an autoscaler](a-trail-that-outlasts-an-autoscaler.md)
-- [Kubernetes' KMS provider](kubernetes-kms.md)
-
-## Using and running it
-- [Trying it as a new user](trying-it-as-a-new-user.md)
-- [Files that are not what they seem](files-that-are-not-what-they-seem.md)
-- [A name means one secret, and a test that finds where features meet](a-name-means-one-secret.md)
-- [Names that set variables](names-that-set-variables.md)
-- [Ports for a development cluster](ports-for-a-development-cluster.md)
-- [A verdict that follows what clients see](what-clients-see.md)
-- [Switches that stay off, and defaults that stay](switches-that-stay-off.md)
-- [The manual's words](the-manuals-words.md)
-- [Rendering one change](rendering-one-change.md)
-- [Several secrets in one write](several-secrets-in-one-write.md)
-- [Request ids, slow requests and usage](request-ids-and-slow-requests.md)
-
-## Testing
-- [Hostile hosts around an unmodified binary](hostile-hosts.md)
-- [Fault tests on real processes](fault-tests-on-real-processes.md)
-- [What the simulator found](what-the-simulator-found.md)
-- [Rounds of rollbacks in the simulator](rounds-of-rollbacks.md)
-- [The long runs before 0.4.0](long-runs-before-0.4.0.md)
-- [Long runs before 0.5.0](long-runs-before-0.5.0.md)
-- [Long runs before 0.7.0](long-runs-before-0.7.0.md)
-- [What the models found](what-the-models-found.md)
-- [Which checks can fail](which-checks-can-fail.md)
-- [An independent check](an-independent-check.md)
-- [Read the code against what it relies on](reading-against-the-sources.md)
-- [A model of foundings, with disk keys and revocations](a-model-of-foundings.md)
-- [An oracle for foundings](an-oracle-for-foundings.md)
-- [Record what a release stores and sends](record-what-a-release-stores.md)
-- [Freezing 0.6.0, with a recorder that stays](freezing-0.6.0.md)
-- [CI in half the time](ci-in-half-the-time.md)
-- [Testing 0.7.0: proofs, kept nodes and leaping clocks](testing-0.7.0-rollbacks.md)
-- [A model of a secret, and what it found](secret-lives.md)
-- [Keys' lives, and transit beside Vault](key-lives.md)
-- [The leads on clients, caches, watches and folders](leads-on-clients.md)
-- [Leads on outages: what became of each](leads-on-outages.md)
-- [Leads on secrets, keys and backups](leads-on-secrets-and-keys.md)
-- [Checks and promises that changed since 0.5.0](checks-changed-since-0.5.0.md)
-- [Mending 0.5.0: what the fixes broke, what they cost, and what is open](mending-0.5.0.md)
-- [Mending 0.6.0: the cases, the testers and the changed checks](mending-0.6.0.md)
-- [Toward 0.7.0: what is open, what waits in the history, and what to take first](toward-0.7.0.md)
-- [Progress while faults last](progress-while-faults-last.md)
-- [Checking what clients are told](true-answers.md)
-- [Rights' lives](rights-lives.md)
-- [Leads on recovery, upgrades, disks, rights and audit](leads-on-recovery-and-access.md)
-- [Leads on revocations and the audit trail](leads-on-access.md)
-- [Testing 0.7.0: reads, restores, the agent and leases](testing-0.7.0-reads-restores-and-the-agent.md)
-
-## Measuring
-- [An honest measure](an-honest-measure.md)
-- [Library derives had not become dearer: the benchmark had changed](the-benchmark-had-changed.md)
-- [Running at scale](running-at-scale.md)
-- [Measuring the shocks](measuring-the-shocks.md)
-- [The comparison, before and at the release](figures-before-the-release.md)
-- [The figures of 0.1.0](figures-of-0.1.0.md)
-- [The figures of 0.2.0](figures-of-0.2.0.md)
-- [The figures of 0.3.0 and 0.4.0](figures-of-0.3.0.md)
-- [0.5.0 beside 0.4.0 and the first working version](figures-of-0.5.0.md)
-- [The scale of 0.2.0](scale-of-0.2.0.md)
-- [The scale of 0.3.0 and 0.4.0](scale-of-0.3.0-and-0.4.0.md)
-- [What real machines showed of 0.3.0](on-real-machines.md)
-- [250,000 instances on real machines](a-quarter-million.md)
-- [What fills the tunnel](what-fills-the-tunnel.md)
-- [The figures midway to 0.3.0](figures-midway-to-0.3.0.md)
-- [Drops and borrowed reads, checked on real processes](drops-and-joins-on-real-processes.md)
-- [Two workloads that nothing was tuned for](two-untuned-workloads.md)
-- [The known cases and the studies, before 0.5.0](cases-before-0.5.0.md)
+A new entry gets a row in `entries.tsv`. Then run `journal/index.py`.
 
 ## Bugs
 One file for each: who found it, how it showed, its cause, the fix and its test.
@@ -940,3 +729,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Logins without a leader lasted a second](bugs/logins-without-a-leader-lasted-a-second.md)
 - [Seven scenes, and another deal of the dice](bugs/seven-scenes-and-another-deal.md)
 - [What an export missed at the stewards](bugs/what-an-export-missed-at-stewards.md)
+They are in `bugs/`, and each area's index lists its own.
