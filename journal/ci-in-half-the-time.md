@@ -70,3 +70,9 @@ Not tried: `SCHED_IDLE` for the other steps, or keeping them to half of the core
 HAProxy's test had failed once before with no known cause. This time a node that was not being stopped answered its probe with 503, at a moment when the registry replaced a starved sequencer, and `shutdown-sessions` cut its writes.
 
 `SCHED_IDLE` was tried later, for 16 mutations at a time beside the tests that wait for real time. Five of those failed, and `status` called a node stalled. So it does not protect them either.
+
+| Later runs | Took | Result |
+|---|---|---|
+| 43789dbb, a fresh clone | 984 s | Passed |
+| 352840a4, warm; a fresh clone | 881 s; 970 s | Passed |
+| b9609f17, beside some builds | 1,009 s: 93 to build, 357 for the computed tests and mutations, 557 for real time | Two rule tests failed rightly. `an_earlier_releases_audit_cursor…` found a node of 0.6.0 unclosed at a load of 130, and then passed 6 times of 6 |

@@ -1,11 +1,12 @@
 # Toward 0.7.0: what is open, what waits in the history, and what to take first
 
 ## Take these first
-1. **Two ways to an older value, and one that is not traced.** All are [known issues](../docs/known-issues.md#lost-writes), and none is new since 0.6.0 as far as we know.
+1. **Two ways to an older value, and one that is not traced.** All are [known issues](../docs/known-issues.md#lost-writes), and the first is in 0.6.0 too.
    [Replicas that were declared dead and run on](bugs/two-replicas-took-in-a-third.md#what-a-review-made-of-that) have two sound designs, each with an outage as its price. [A write that was only read](bugs/seven-scenes-and-another-deal.md) can vanish. That page also has disaster 7300001.
 2. **The full size.** [Where the time goes](where-the-time-goes.md#the-second-table) has the last runs, and what stands in the way.
 3. **The long runs are owed.** Cold starts, recoveries and marks all changed. Each change had 400 to 1,500 disasters by itself, and the whole has had few.
-4. **Rules without a test** are marked `survives` in `testing/mutations`.
+4. **Nine rules lack a test,** and say "A test is owed" in `testing/mutations`. Of all mutations, on d9d91b7c, 1,000 were caught and these were not. Four guard the slots' duty and gaps, and one an order's wait for the witnesses.
+   `recovery-answer-waits-for-its-mark` was caught before the mark got a job of its own, so look at that first. None is traced.
 5. **The weaker checks** below.
 6. A request in one region costs 1.15 times what it did in 0.6.0, [for no known cause](lightly-loaded-nodes.md). A deaf leader had 997 and 1,919 late requests in the rig, where an earlier build had 5 and 65.
 7. Not begun: types in the admins' protocol, the shorter manual, a typed secret, and [servers on Kubernetes](what-a-platform-still-lacks.md). The library's heuristics were not switched off in turn, and the opening deleted almost nothing.

@@ -60,3 +60,37 @@ Since then sessions and logins open in datagrams, a login goes to the replica th
 That takes the same machines again, for one run with the region cut off and one with it killed. Load machines whose hosts withhold most in a short trial beforehand are left out.
 
 That run was worse, on worse hosts. So one more question replaces the second run: is it the hosts or the build? Both builds play `quarter-million-killed.toml` in turn on these machines, in half the time and with 250,000 secrets.
+
+## The second table
+The build was commit b9609f17, on other machines. The first run was `quarter-million.toml`, without the 15 load machines that did worst in a trial of 20 s. The second was the shortened `quarter-million-killed.toml`, with all 90. Neither broke a promise.
+
+| | Cut off | Killed | The first table's first run |
+|---|---|---|---|
+| **On time** | 95.9% | 89.8% | 98.9% |
+| Late requests that the load itself sent late | 83% | 74% | 63% |
+| A quiet derive: typical; slowest 1%, ms | 13; 500 | 13; 1,245 | 8; 326 |
+| A quiet read | 112; 650 | 115; 1,325 | 100; 454 |
+| Connecting the clients, s | 146 / 149 / 153 | 75 / 78 / 103 | 58 / 65 / 72 |
+| The most clients that the lab let log in at once | 28,800 | 23,040 | 23,040 |
+| Cores withheld from a key node, of 8 | 1.2 / 3.2 / 4.8 | 1.7 / 3.8 / 5.4 | 0.8 / 2.7 / 3.9 |
+| From a replica, of 4 | 1.3 / 2.1 | 0.9 / 1.9 | 0.2 / 0.5 |
+| From a load machine, of 4 | 0.5 / 1.2 / 2.0 | 0.7 / 1.9 / 2.5 | 0.3 / 1.3 / 2.3 |
+| A key node's client threads, cores | 1.4 / 1.9 / 2.1 | 1.4 / 1.8 / 2.2 | 1.0 / 1.2 / 1.7 |
+| Its tunnel's thread; disk; idle | 0.67; 0.10; 3.1 | 0.66 | 0.67; 0.09; 4.0 |
+| Handshakes for each client | 8.3 | | 6.9 |
+| Certificates for each | 2.5 | | 1.75 |
+
+The limits are as in the first table. Cores are from before the region's loss.
+
+**Why the last were last.** In the killed run, the 21 load machines that lost a core or more had 5.4 million of the 7.4 million late requests, and one fell 19 s behind. But the 15 that lost under a quarter still had 246,000.
+In the other, 70% of the late requests came in the last minute, at 5,000 logins a second, and there the load machines of every kind fell behind.
+
+**Whether the build is worse is not known, and it may be.** The hosts withheld more, but the client threads also ran 40% longer for the same requests, and a client made more handshakes. Sending logins to another replica did not end the shedding: 131,000 were shed.
+The first build's run on these machines had not reported after five and a half minutes, and I gave them back without looking. So the one comparison that would have told was lost.
+
+## What stands in the way
+- **These hosts can't show 99.999%.** The budget is 1,450 requests, and one load machine that loses two cores has 300,000 to 800,000. Where a machine kept its cores and no region was lost, the first run had 1,100 late of 57 million, or 99.998%.
+- **A new client costs too much,** at both ends: seven or eight handshakes, where one would give its first key. [The opening](opening-in-datagrams.md) made each cheaper, and none needless.
+- **A crowd that logs in at once** is given up to two and a half certificates a client, and took over two minutes to get in.
+
+The next step is both builds in turn at a fifth of the size, before any more is built on this one.

@@ -30,6 +30,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A power cut could tear the mark's copy of `keys`](../bugs/the-spare-keys-could-be-torn.md) | 0.7.0 | current |
 | [`status` could advise moving the last disk away](../bugs/status-advised-moving-the-last-disk.md) | 0.7.0 | current |
 | [Status advised a loss where a certificate would do](../bugs/status-advised-a-loss-before-a-certificate.md) | 0.7.0 | current |
+| [Seven scenes, and another deal of the dice](../bugs/seven-scenes-and-another-deal.md) | 0.7.0 | current |
 | [Given-up records replaced right ones](../bugs/given-up-records-replaced-right-ones.md) | 0.7.0 | current |
 | [Members that were cut off skipped the roll call](../bugs/cut-off-members-skipped-the-roll-call.md) | 0.7.0 | current |
 | [A member whose log could not be read was given up](../bugs/an-unreadable-log-was-given-up.md) | 0.7.0 | current |
