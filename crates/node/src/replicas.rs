@@ -9,7 +9,7 @@ use kedge_core::{format::Format, ids::Nonce, session::ToRegistry};
 use rand::Rng;
 
 pub(crate) use self::{dockets::Dockets, lookout::Lookout};
-use crate::context::Context;
+use crate::{context::Context, serve::distances::least_of_late};
 
 const PING_PERIOD: Duration = Duration::from_secs(2);
 /// While no replica is known to be ready, as at a cluster's start.
@@ -37,6 +37,8 @@ pub(crate) struct Replicas {
 #[derive(Clone, Default)]
 struct Replica {
     round_trip: Option<Duration>,
+    /// The same, but steady to a millisecond.
+    distance: Option<Duration>,
     /// When the newest ping that it has answered went out.
     answered: Duration,
     nonce: Option<Nonce>,
@@ -82,7 +84,7 @@ impl Replicas {
     }
 
     /// To the farthest of the nearest majority: about what a round takes in this region.
-    fn quorum_trip(&self) -> Duration {
+    pub fn quorum_trip(&self) -> Duration {
         let mut trips = Vec::from_iter(self.slots.iter().filter_map(|it| it.round_trip));
         trips.sort();
         let farthest = trips.get(self.slots.len() / 2).or(trips.last());
@@ -130,6 +132,10 @@ impl Replicas {
         }
     }
 
+    pub fn distance(&self, slot: u8) -> Option<Duration> {
+        self.slots.get(usize::from(slot))?.distance
+    }
+
     pub fn nonce(&self, slot: u8) -> Option<Nonce> {
         self.slots.get(usize::from(slot))?.nonce
     }
@@ -173,6 +179,7 @@ impl Replicas {
             replica.round_trip = Some(replica.round_trip.map_or(took, |old| {
                 took.min(old + old / 4 + Duration::from_millis(1))
             }));
+            replica.distance = Some(least_of_late(replica.distance.unwrap_or(took), took));
             // It failed only for want of a quorum, which it now has.
             if std::mem::replace(&mut replica.is_excused, !ready) && ready {
                 (replica.failed, replica.returned) = (None, Some(now));

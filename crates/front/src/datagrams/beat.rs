@@ -2,7 +2,8 @@
 //! that needs the registry would wake that too, and each write would be a block. They wait for a *beat* instead.
 //!
 //! Beats go by the wall clock. So nodes whose clocks agree share the registry's rounds and
-//! blocks, and a thread wakes once for the beats that coincide.
+//! blocks, and a thread wakes once for the beats that coincide. Far from the sequencer, writes leave early enough to
+//! arrive with its own region's.
 //!
 //! Invariant: a beat comes whatever clock the process is shown, since the kernel counts down to it.
 
@@ -37,12 +38,15 @@ const THRONG: usize = 3000;
 const BAR: Duration = RENEWAL_BEAT;
 /// Callers' datagrams a second from which a thread is busy. Renewals and pings don't count, so that a lone request
 /// among idle clients keeps the short beats.
-const BUSY_RATE: f32 = 2500.0;
+const BUSY_RATE: f32 = 1500.0;
 /// From here a millisecond fills a batch, and a longer wait could overflow a small socket buffer.
 const FULL_RATE: f32 = 32_000.0;
 const COUNTED_OVER: Duration = Duration::from_millis(250);
 /// About how long a busy thread works after a glance.
 const GLANCE_WORK: Duration = Duration::from_micros(1500);
+
+/// Longer than a round trip within a region.
+const FAR: Duration = Duration::from_millis(10);
 
 /// How many beats of each kind a bar has.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -58,8 +62,7 @@ impl Tempo {
         reads: 16,
         writes: 4,
     };
-    /// Adds under 1 ms to a median derive, and under a tenth to a read or a write across regions. See
-    /// journal/a-fleets-request.md.
+    /// Adds about 1 ms to a median derive, 8 to a read and 10 to a write. See journal/a-fleets-request.md.
     const BUSY: Self = Self {
         glances: 28,
         reads: 4,
@@ -69,6 +72,12 @@ impl Tempo {
         glances: Self::QUIET.glances,
         ..Self::BUSY
     };
+
+    /// A read that must cross regions has no time to spare, so it waits 2 ms. See journal/lightly-loaded-nodes.md.
+    fn across_regions(self) -> Self {
+        let reads = self.reads.max(self.glances / 2).min(Self::QUIET.reads);
+        Self { reads, ..self }
+    }
 }
 
 pub struct Beats {
@@ -91,6 +100,8 @@ struct Load {
 pub struct Beat {
     in_a_bar: AtomicU32,
     glances_in_a_bar: AtomicU32,
+    /// How much sooner it comes than at the sequencer.
+    lead_us: AtomicU32,
     wanted: Notify,
     struck: Notify,
 }
@@ -117,10 +128,11 @@ impl Beats {
             (false, true) => (&self.writes, THRONG, true),
             (false, false) => (&self.renewals, CROWD, answers.pending.is_empty()),
         };
-        let is_busy = self.count(is_callers && answers.was_used) != Tempo::QUIET && is_crowd(lane);
+        let is_busy =
+            self.count(is_callers && answers.was_used, lane) != Tempo::QUIET && is_crowd(lane);
         let waits = || match is_busy {
             // What the glance at this beat has read had come before it.
-            true => beat.phase().0 >= GLANCE_WORK,
+            true => !beat.lead().is_zero() || beat.phase().0 >= GLANCE_WORK,
             false => lane.service.sessions() >= fewest,
         };
         if is_busy {
@@ -129,9 +141,16 @@ impl Beats {
         (!answers.pending.is_empty() && waits()).then_some(beat)
     }
 
-    fn count(&self, is_callers: bool) -> Tempo {
+    fn count(&self, is_callers: bool, lane: &Lane) -> Tempo {
         let mut load = self.load.lock();
-        if let Some(tempo) = load.count(is_callers, Step::current().began) {
+        if let Some(mut tempo) = load.count(is_callers, Step::current().began) {
+            let distances = &lane.service.gate.distances;
+            if distances.to_quorum() >= FAR {
+                tempo = tempo.across_regions();
+            }
+            let trip = Some(distances.to_leader()).filter(|it| *it >= FAR);
+            let lead = trip.map_or(0, |it| (it / 2).as_micros() as u32);
+            self.writes.lead_us.store(lead, Relaxed);
             for (beat, in_a_bar) in [
                 (&self.glance, tempo.glances),
                 (&self.reads, tempo.reads),
@@ -187,6 +206,7 @@ impl Beat {
         let beat = Arc::new(Self {
             in_a_bar: in_a_bar.into(),
             glances_in_a_bar: in_a_bar.into(),
+            lead_us: AtomicU32::new(0),
             wanted: Notify::new(),
             struck: Notify::new(),
         });
@@ -202,10 +222,14 @@ impl Beat {
         turns::forgo_haste();
     }
 
+    fn lead(&self) -> Duration {
+        Duration::from_micros(self.lead_us.load(Relaxed).into())
+    }
+
     fn phase(&self) -> (Duration, Duration) {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
         phase(
-            now,
+            now + self.lead(),
             self.in_a_bar.load(Relaxed),
             self.glances_in_a_bar.load(Relaxed),
         )
@@ -275,6 +299,8 @@ mod tests {
             reads,
             writes,
         } in [Tempo::QUIET, Tempo::BUSY, Tempo::FULL]
+            .into_iter()
+            .flat_map(|it| [it, it.across_regions()])
         {
             for in_a_bar in [glances, reads, writes] {
                 let mut now = bar;

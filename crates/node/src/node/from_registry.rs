@@ -94,7 +94,10 @@ impl Node {
         }
         match message {
             ToNode::Pong { id, nonce, ready } => {
-                self.replicas.on_pong(slot, id, nonce, ready, self.cx.now)
+                self.replicas.on_pong(slot, id, nonce, ready, self.cx.now);
+                let leader = self.replicas.distance(self.knowledge.stamp.leader);
+                let (leader, quorum) = (leader.unwrap_or_default(), self.replicas.quorum_trip());
+                self.cx.gate.distances.note_registry(leader, quorum);
             }
             ToNode::Denied(refusal) => {
                 self.knowledge.is_disputed = false;
