@@ -38,6 +38,7 @@ impl Options {
         let has = |action| strikes.iter().any(|strike| strike.fault.action == action);
         Ok(Spec {
             replicas: workload.registries,
+            has_witnesses: workload.witnesses,
             drop_silent_above: workload.drop_silent_above.map(|it| it.get().into()),
             regions: workload.regions.clone(),
             round_trip_ms: workload.round_trips()?,

@@ -21,6 +21,8 @@ impl Server {
         }
         if self.role != "authority" {
             config.insert("data".into(), self.data().to_string_lossy().as_ref().into());
+        }
+        if matches!(self.role, "registry" | "node") {
             let threads = spec.threads.map(|threads| threads.get() as i64);
             config.extend(threads.map(|threads| ("threads".into(), threads.into())));
         }

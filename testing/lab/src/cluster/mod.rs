@@ -33,6 +33,7 @@ mod network;
 mod observe;
 mod server;
 mod spec;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
@@ -97,6 +98,9 @@ impl Cluster {
         self.wait_ready(&[self.replicas(), self.nodes()].concat())?;
         self.create_probe_app()?;
         self.wait_serving(&self.nodes())?;
+        if self.spec.has_witnesses && !self.servers.contains_key(&Id::Witness(0)) {
+            self.add_witnesses()?;
+        }
         self.reference().map(drop)
     }
 

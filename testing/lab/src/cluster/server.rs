@@ -31,6 +31,7 @@ pub enum Id {
     Node(usize),
     /// A second boot of another server: see [`super::Cluster::boot_clone`].
     Clone(usize),
+    Witness(usize),
 }
 
 pub struct Server {
@@ -418,6 +419,7 @@ impl fmt::Display for Id {
             Self::Replica(number) => write!(f, "registry-{number}"),
             Self::Node(number) => write!(f, "node-{number}"),
             Self::Clone(number) => write!(f, "clone-{number}"),
+            Self::Witness(number) => write!(f, "witness-{number}"),
         }
     }
 }

@@ -14,6 +14,7 @@ pub struct Spec {
     pub nodes: usize,
     pub replicas: usize,
     pub min_nodes: usize,
+    pub has_witnesses: bool,
     /// The floor of the workload's order, by which an outage is judged.
     pub drop_silent_above: Option<usize>,
     /// Each has an authority.
@@ -44,6 +45,7 @@ impl Spec {
             nodes,
             replicas: 3,
             min_nodes: nodes.min(3),
+            has_witnesses: false,
             drop_silent_above: None,
             regions: vec!["local".into()],
             round_trip_ms: Vec::new(),

@@ -1,5 +1,6 @@
 //! Turns a workload's faults, listed and random, into strikes on named servers. The seed decides everything.
 
+use kedge_core::witnesses;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -155,6 +156,7 @@ impl Planner<'_> {
         let workload = self.workload;
         let mut nodes = self.nodes.clone();
         let mut replicas: Vec<_> = (0..workload.registries).collect();
+        let mut witnesses = Vec::new();
         match &fault.target {
             Target::Sequencer
             | Target::RegistryLeader
@@ -186,6 +188,13 @@ impl Planner<'_> {
                 let regions = &workload.regions;
                 nodes.retain(|node| regions[node % regions.len()] == *name);
                 replicas.retain(|replica| regions[replica % regions.len()] == *name);
+                // Witnesses are trusted not to go back.
+                let stops = matches!(
+                    fault.action,
+                    Action::Kill | Action::PowerLoss | Action::Pause | Action::Partition
+                );
+                let all = (0..witnesses::COUNT).filter(|_| workload.witnesses && stops);
+                witnesses.extend(all.filter(|witness| regions[witness % regions.len()] == *name));
             }
             Target::All => replicas.clear(),
             Target::Everything => {}
@@ -199,6 +208,7 @@ impl Planner<'_> {
                 .into_iter()
                 .map(Id::Node)
                 .chain(replicas.into_iter().map(Id::Replica))
+                .chain(witnesses.into_iter().map(Id::Witness))
                 .collect(),
         )
     }

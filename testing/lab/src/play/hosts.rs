@@ -41,6 +41,10 @@ impl Cast {
             checks.len() == 1 && !loads.is_empty(),
             "name one check, and at least one load"
         );
+        ensure!(
+            !workload.witnesses,
+            "only `run` can give a cluster witnesses"
+        );
         for site in loads.iter().chain(&checks).chain(&abuses) {
             workload.region_index(&site.region)?;
         }

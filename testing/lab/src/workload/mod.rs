@@ -30,6 +30,8 @@ pub struct Workload {
     pub drop_silent_above: Option<NonZeroU16>,
     #[serde(default = "default_registries")]
     pub registries: usize,
+    #[serde(default, skip_serializing)]
+    pub witnesses: bool,
     #[serde(default = "default_regions")]
     pub regions: Vec<String>,
     #[serde(default)]
@@ -148,6 +150,9 @@ pub struct Overrides {
     /// Key nodes at the start; the faults' node counts scale with it.
     #[arg(long, value_name = "N")]
     pub nodes: Option<usize>,
+    /// Give the cluster witnesses, whatever the workload says.
+    #[arg(long)]
+    pub witnesses: bool,
     /// Secrets loaded before the first phase.
     #[arg(long, value_name = "N")]
     pub secrets: Option<u64>,
@@ -255,6 +260,7 @@ impl Workload {
                 fault.for_s = fault.for_s.map(|lasts| lasts * ratio);
             }
         }
+        self.witnesses |= overrides.witnesses;
         self.secrets = overrides.secrets.unwrap_or(self.secrets);
         self.clients = overrides.clients.unwrap_or(self.clients);
         self.load_processes = overrides.load_processes.or(self.load_processes);
