@@ -370,7 +370,7 @@ impl Registry {
             return questions.into_iter().for_each(|it| self.rounds.push(it));
         }
         // † Old disks may have forgotten a revocation, so no node gets a lease or its keys.
-        if self.state().awaits_witnesses() {
+        if self.state().keeps_nodes_waiting() {
             return questions.into_iter().for_each(|it| self.rounds.hold(it));
         }
         stamp.leader = self.leader_slot();
@@ -423,7 +423,7 @@ impl Registry {
     }
 
     pub(crate) fn release_held(&mut self) {
-        if self.state().awaits_witnesses() {
+        if self.state().keeps_nodes_waiting() {
             return;
         }
         let (freshness, time) = (self.freshness(self.state().time_ms), self.time);
@@ -611,6 +611,9 @@ impl Registry {
         }
         // The replica that a node relies on may have died with the sequencer or the leader.
         let is_urgent = (before.term, before.leader) != (stamp.term, stamp.leader);
+        // Nodes serve nothing until they hear of it.
+        let on_probation = |it: Stamp| self.state().view.branches.on_probation(it.stored).is_some();
+        let is_urgent = is_urgent || (on_probation(before) && !on_probation(stamp));
         if !is_urgent && before.epoch == stamp.epoch {
             return;
         }

@@ -97,6 +97,7 @@ impl Registry {
     pub(crate) fn hear_witness(&mut self, from: WitnessId, record: Record) {
         if (self.witnessing.asked(self.state())).any(|it| it.id == from) {
             self.witnessing.records.hear(from, record, self.timer.now());
+            self.hasten();
         }
     }
 

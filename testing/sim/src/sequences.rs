@@ -217,7 +217,7 @@ mod tests {
                     [first, second, second],
                 )?;
                 println!("{replicas} replicas, {first} and then {second}: {took:?}");
-                assert!(took.is_some_and(|it| it < 3 * SECOND), "{took:?}");
+                assert!(took.is_some_and(|it| it < 2 * SECOND), "{took:?}");
             }
         }
         Ok(())

@@ -126,7 +126,6 @@ impl Group {
         self.raft.term -= 1;
         self.raft.become_candidate();
         self.raft.become_leader();
-        self.raft.bcast_append();
     }
 
     /// A dead process's links close at once. If only this link broke, the others' loyalty keeps the leader.

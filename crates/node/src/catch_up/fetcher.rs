@@ -104,6 +104,7 @@ impl Fetcher {
             let supplier = self.supplier.take().filter(|&peer| !is_silent(peer));
             self.has_asked_supplier = supplier.is_some();
             let supplier = supplier.and_then(|peer| Some((cx.seat_of(&peer)?, peer)));
+            let supplier = supplier.filter(|it| !peers.is_second_choice(it.0));
             let peer = supplier.or_else(|| peers.pick(is_far, cx));
             // A repeat would only queue behind the first answer, and ahead of the block that must land within a term.
             let is_repeat = lacks_a_tail(ledger, cx) && peers.asked().next().is_some();

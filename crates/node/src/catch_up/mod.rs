@@ -244,6 +244,7 @@ impl CatchUp {
         cx: &mut Context,
     ) {
         (self.source).advance(rounds, stamp.head.height, secret, ledger.as_deref(), cx);
+        self.peers.follow(stamp, cx);
         for asked in self.peers.advance(prompt, cx) {
             if losses::is_inquest(&asked.ask) {
                 self.losses.on_reply(asked.peer, None);

@@ -8,6 +8,7 @@ use std::{
 use kedge_core::{
     ids::IncarnationId,
     seats::{Seat, Seats},
+    session::Stamp,
     view::{Slot, SlotState},
 };
 use rand::seq::IndexedRandom;
@@ -56,6 +57,7 @@ pub(super) struct Peers {
     /// Likewise for bulk questions, those who were busy, slow or lacked something.
     resting: BTreeMap<IncarnationId, Duration>,
     pub failures: u32,
+    survivors: Seats,
     /// Who last gave what others had lacked. It may be the only one, whatever it is and wherever.
     giver: Option<IncarnationId>,
     /// Since when peers have only said that they lack the data, and when to try those again.
@@ -85,6 +87,7 @@ impl Default for Peers {
             silent: BTreeMap::new(),
             resting: BTreeMap::new(),
             failures: 0,
+            survivors: Seats::default(),
             giver: None,
             lacking: None,
             lack_only_blocks: false,
@@ -256,6 +259,31 @@ impl Peers {
         self.resting.insert(peer, until);
     }
 
+    /// After a cold start, those that restarted with this node lack the same last blocks, and a region may be down.
+    /// So it first asks those that have run on in the sequencer's region.
+    pub fn follow(&mut self, stamp: &Stamp, cx: &Context) {
+        let survivors = || {
+            let view = &cx.view;
+            let branch = view.branches.on_probation(stamp.stored)?;
+            let before = branch
+                .epoch
+                .min(view.incarnation(cx.seat?)?.since_epoch)
+                .checked_sub(1)?;
+            let region = &view.slots[&cx.seat_of(&stamp.sequencer?)?].region;
+            let near = view.slots.iter().filter(|(_, it)| it.region == *region);
+            Some(
+                near.map(|it| *it.0)
+                    .filter(|&it| view.seated_since(it, before))
+                    .collect(),
+            )
+        };
+        self.survivors = survivors().unwrap_or_default();
+    }
+
+    pub fn is_second_choice(&self, seat: Seat) -> bool {
+        !self.survivors.is_empty() && !self.survivors.contains(seat)
+    }
+
     /// For a small question: a random likely holder in this region, and anyone at all once those have failed.
     pub fn pick(&mut self, is_far_behind: bool, cx: &mut Context) -> Option<(Seat, IncarnationId)> {
         let overdue = |asked: &&Asked| cx.now >= asked.at + HEDGE && asked.ask.budget() == 0;
@@ -268,6 +296,7 @@ impl Peers {
             // In a short cut, those who are prompt are the ones that this node can't reach.
             let is_doubtful =
                 is_far_behind && (self.resting.contains_key(id) || !self.prompt.contains(seat));
+            let is_doubtful = is_doubtful || self.is_second_choice(seat);
             // Every third try goes anywhere, so that a lone good disk is found at last.
             Some(match (tries < NEAR_TRIES, tries % 3 == 1) {
                 (true, _) => (!holds, is_silent, is_doubtful, is_far),

@@ -104,6 +104,7 @@ impl Node {
             }
             _ if self.enrolment.has_left() => {}
             ToNode::Admitted(admission) => {
+                self.replicas.forgive(slot);
                 // Before the keys, with which a new audit chain begins.
                 (self.cx.gate.audit_predecessor).store(admission.audit_head.map(Into::into));
                 self.enrolment

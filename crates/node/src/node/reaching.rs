@@ -118,8 +118,10 @@ impl Node {
         let mut peers = match reaching.troubled_since {
             Some(since) => {
                 let explores = explores && now >= since + TREE_QUIET_AFTER;
-                // A tail takes one more anchor, so the registry should hear of it at once.
-                if is_stuck && (now > since || self.tail().version().is_some()) {
+                // The roll call waits for it.
+                let stored = self.knowledge.stamp.stored;
+                if is_stuck && (now > since || self.cx.view.branches.on_probation(stored).is_some())
+                {
                     self.tell_of_links(since);
                 }
                 self.relay.contacts.call(explores, &self.cx)

@@ -204,6 +204,8 @@ impl Node {
     fn first_blocks(&mut self, term: u64) -> Vec<Block> {
         let (tail, view) = (self.tail(), &self.cx.view);
         match self.disk.ledger_mut() {
+            // Only their word gets it a term, and by that the registry has every acknowledged write.
+            _ if view.policy.custody.witnesses.are_in_force() => Vec::new(),
             Some(ledger) if view.format >= Format::V7 => {
                 let last = tail.copy_into(ledger, view);
                 Vec::from_iter(last.map(|it| tail::cap(&it, term, view.epoch)))

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use kedge_consensus::Position;
 use kedge_core::{ids::Nonce, witnesses::WitnessId};
-use kedge_witness::{Claim, Note};
+use kedge_witness::{Claim, Note, Rank};
 use rand::CryptoRng;
 
 use super::context::Context;
@@ -33,10 +34,6 @@ pub(super) fn review(cx: &mut Context, rng: &mut impl CryptoRng) -> Option<Comma
         return None;
     }
     let claim = it.open_claim(state);
-    let highest = named
-        .all()
-        .filter_map(|witness| it.records.claim(&witness.id))
-        .max();
     let tried = claim.unwrap_or(own);
     let step = if claim.is_some() && it.records.admit(state, tried) {
         Some(WitnessStep::Admit(tried))
@@ -51,20 +48,48 @@ pub(super) fn review(cx: &mut Context, rng: &mut impl CryptoRng) -> Option<Comma
     };
     let has_none = !state.witnessed.has_claim && claim.is_none();
     let is_outbid =
-        highest > Some(tried) && it.claim.is_none_or(|it| cx.since(it.1) >= CLAIM_EVERY);
+        highest_claim(cx) > Some(tried) && it.claim.is_none_or(|it| cx.since(it.1) >= CLAIM_EVERY);
     // Old disks must not keep shutting out a registry that serves.
     let may_succeed =
         state.recovery.is_some() || named.are_most(|id| it.records.is_not_ahead(id, state));
     let is_due = (has_none || is_outbid) && may_succeed;
     if step.is_none() && is_due {
-        let above = highest
-            .map_or(0, |it| it.number)
-            .clamp(tried.number, tried.number + LONGEST_STEP);
-        let (number, lot) = (above + 1, Nonce::random(rng));
-        cx.witnessing.claim = Some((Claim { number, lot }, cx.now));
-        cx.witnessing.ask_now();
+        claim_above(cx, tried, rng);
     }
     step.map(Command::Witness)
+}
+
+/// Sends the claim that a new branch will need, while its entry is being committed.
+pub(super) fn claim_ahead(cx: &mut Context, rng: &mut impl CryptoRng) {
+    let (state, it) = (cx.state(), &*cx.witnessing);
+    let (claim, Position { term, index }) = (state.witnessed.rank.claim, cx.group.durable());
+    let is_not_ahead = |id: &_| {
+        it.records
+            .rank(id)
+            .is_some_and(|it| it <= Rank { claim, term, index })
+    };
+    let may_succeed = !state.witnesses().is_empty() && state.witnesses().are_most(is_not_ahead);
+    let tried = it.open_claim(state).unwrap_or(claim);
+    // † The answers to an earlier claim are from before the gap.
+    cx.witnessing.claim = None;
+    if may_succeed {
+        claim_above(cx, tried, rng);
+    }
+}
+
+fn claim_above(cx: &mut Context, tried: Claim, rng: &mut impl CryptoRng) {
+    let above = highest_claim(cx)
+        .map_or(0, |it| it.number)
+        .clamp(tried.number, tried.number + LONGEST_STEP);
+    let (number, lot) = (above + 1, Nonce::random(rng));
+    cx.witnessing.claim = Some((Claim { number, lot }, cx.now));
+    cx.witnessing.ask_now();
+}
+
+fn highest_claim(cx: &Context) -> Option<Claim> {
+    let all = cx.state().witnesses().all();
+    all.filter_map(|it| cx.witnessing.records.claim(&it.id))
+        .max()
 }
 
 /// † No recovery ends before most witnesses have answered.

@@ -107,6 +107,7 @@ impl Registry {
         if let Some((leap, _)) = new_branch(&self.context(), &mut rng) {
             tracing::warn!("most registry slots were away, so the key nodes are asked");
             self.context().bridge_gap(leap);
+            claims::claim_ahead(&mut self.context(), &mut rng);
         }
         // † What a recovery has heard of the key nodes is from before the gap.
         (self.leader.iter_mut()).for_each(|it| it.inquiry = None);
@@ -179,7 +180,15 @@ impl Leader {
     }
 
     /// Before it leads, while its state may be behind.
-    pub fn on_elected(cx: &mut Context, is_sequencer_linked: bool) {
+    pub fn on_elected(cx: &mut Context, is_sequencer_linked: bool, rng: &mut ChaCha20Rng) {
+        // A log that is to be migrated may have another first command.
+        if cx.needs_branch()
+            && cx.state().view.format >= Format::OLDEST
+            && let Some((leap, cause @ Cause::ColdStart)) = new_branch(cx, rng)
+        {
+            cx.propose(&Command::Branch(leap, cause));
+            return claims::claim_ahead(cx, rng);
+        }
         if let Some(command) =
             terms::after_lost_region(cx, is_sequencer_linked).filter(|_| cx.state().is_open())
         {
@@ -333,6 +342,10 @@ impl Leader {
             && let Some(id) = cx.propose(&command)
         {
             self.in_flight.insert(lane, id);
+            // Key nodes in every region wait for each of these steps.
+            if cx.state().is_on_probation() {
+                hurry(cx);
+            }
         }
     }
 

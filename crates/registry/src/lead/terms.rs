@@ -17,6 +17,8 @@ use crate::{
 
 /// How long anchors may stop if the sequencer's link broke.
 const UNLINKED_FOR: Duration = Duration::from_millis(300);
+/// After a cold start, far members first dial the new boots and fetch the last blocks. No other sequencer would be quicker.
+const FIRST_ANCHOR_TAKES: Duration = Duration::from_secs(1);
 /// Each term that fails doubles the waits, until anchors have been steady for this long. If the next
 /// sequencer is no better, the cause is load, and takeovers add to it.
 const STEADY_AFTER: Duration = Duration::from_secs(5);
@@ -292,7 +294,11 @@ impl Terms {
         // It has tried too, and reached nobody of them. An earlier report is about the term before its own.
         let has_tried = self.term == self.inherited
             || graph.stuck_at(current.seat) >= Some(self.began_at + TREE_QUIET_AFTER);
-        let is_stuck = has_tried && graph.is_stuck(current.seat) && self.quiet(cx) >= UNLINKED_FOR;
+        let allowed = match cx.state().is_on_probation() {
+            true => FIRST_ANCHOR_TAKES,
+            false => UNLINKED_FOR,
+        };
+        let is_stuck = has_tried && graph.is_stuck(current.seat) && self.quiet(cx) >= allowed;
         // A new leader need not give it time to call: the nodes have missed it too.
         let is_gone =
             self.term == self.inherited && current.silence(cx.now) >= SEQUENCER_SILENT_FOR;

@@ -71,6 +71,12 @@ impl State {
         self.is_open() && !self.witnesses().is_empty() && !self.witnessed.is_confirmed
     }
 
+    /// Once they have admitted a cold start, its log lacks no revocation. Key nodes may then open their disks and
+    /// catch up, since they serve nothing from those before a sequencer or the registry says so.
+    pub fn keeps_nodes_waiting(&self) -> bool {
+        self.awaits_witnesses() && !(self.witnessed.has_claim && self.is_on_probation())
+    }
+
     /// Whether they show that this branch began with every acknowledged write, once it no longer awaits them.
     pub fn has_witnesses_word(&self) -> bool {
         self.witnessed.were_in_force
