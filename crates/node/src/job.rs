@@ -49,7 +49,9 @@ pub(crate) enum Work {
         tuning: Tuning,
         tolerate: Tolerate,
     },
+    /// With a note that must wait for it.
     Sync(SyncJob, Option<Box<MarkNote>>),
+    Note(Box<MarkNote>),
     Maintain(MaintenanceJob),
     Tidy(Tidying),
     CatchUp(Task),
@@ -64,7 +66,8 @@ pub(crate) enum Finished {
     },
     Reread,
     Opened(Result<Opened, Unopened>),
-    Synced(SyncDone),
+    /// `None` is for a note.
+    Synced(Option<SyncDone>),
     Maintained(Maintained),
     Tidied,
     CatchUp(Outcome),
@@ -91,7 +94,10 @@ impl Work {
     pub fn uses_disk_keys(&self) -> bool {
         match self {
             Self::Keep { name, .. } => *name == sealed_files::SECRET_FILE,
-            work => matches!(work, Self::Open { .. } | Self::Sync(..) | Self::Maintain(_)),
+            work => matches!(
+                work,
+                Self::Open { .. } | Self::Sync(..) | Self::Note(_) | Self::Maintain(_)
+            ),
         }
     }
 }
@@ -99,7 +105,10 @@ impl Work {
 impl Job {
     /// Whether writes wait for it, so that it must not queue behind the other kind.
     pub fn is_urgent(&self) -> bool {
-        matches!(self.0, Work::Sync(..) | Work::Recall(_) | Work::Pack(_))
+        matches!(
+            self.0,
+            Work::Sync(..) | Work::Note(_) | Work::Recall(_) | Work::Pack(_)
+        )
     }
 
     /// Whether its time counts towards the node's [lag](kedge_core::lag).
@@ -175,7 +184,11 @@ impl Job {
             Work::Sync(job, note) => {
                 let done = job.run();
                 note.into_iter().for_each(|it| it.run());
-                Finished::Synced(done)
+                Finished::Synced(Some(done))
+            }
+            Work::Note(note) => {
+                note.run();
+                Finished::Synced(None)
             }
             Work::Maintain(job) => Finished::Maintained(job.run()),
             Work::Recall(job) => Finished::Recalled(job.run()),

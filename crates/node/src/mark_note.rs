@@ -164,7 +164,7 @@ struct Target {
     has_failed: AtomicBool,
 }
 
-/// To be written once the log has that mark, and before any client is told of the block.
+/// To be written once the log has that block, and before any client is told of the block.
 pub(crate) struct MarkNote {
     target: Arc<Target>,
     noted: Noted,

@@ -7,5 +7,6 @@ pub mod ledger;
 pub mod receipts;
 pub mod relay;
 pub mod sequencer;
+mod syncs;
 pub mod tail;
 pub mod unsaved;

@@ -12,6 +12,7 @@ use std::{
 use kedge_core::{
     error::{Code, Error},
     frames::Which,
+    log::Block,
     named::{KeyChange, KeyOp, KeyUse, Kind},
     query::{Query, Values},
     timing::CONFIRM_PATIENCE,
@@ -174,15 +175,22 @@ fn no_lease_unlocks_a_key_whose_change_is_unmarked() {
     assert_eq!(is_held(), [false; 2]);
 }
 
-fn syncs(script: &Script) -> usize {
-    script.held_syncs.as_ref().unwrap().len()
+/// How many jobs wait to sync the log, and how many the mark's file alone.
+fn syncs(script: &Script) -> (usize, usize) {
+    let jobs = script.held_syncs.as_ref().unwrap();
+    let of_log = jobs.iter().filter(|it| it.syncs_log()).count();
+    (of_log, jobs.len() - of_log)
+}
+
+fn anothers_write(script: &Script) -> Block {
+    let mut header = child_of(&script.header).header().clone();
+    header.version += 1;
+    block(header)
 }
 
 /// Another node's write is stored, and then applied while the disk stands still.
 fn apply_anothers(script: &mut Script) {
-    let mut header = child_of(&script.header).header().clone();
-    header.version += 1;
-    let block = block(header);
+    let block = anothers_write(script);
     script.held_syncs = None;
     script.spread(&block);
     script.held_syncs = Some(Vec::new());
@@ -205,14 +213,62 @@ fn only_in_a_run_of_writes_is_a_mark_held_and_a_read_ends_that() {
         let mut script = Script::serving();
         script.pass(MOMENT);
         apply_anothers(&mut script);
-        assert_eq!(syncs(&script), 1);
+        assert_eq!(syncs(&script), (1, 1));
         script.finish_syncs();
         script.now += MOMENT / 4;
         apply_anothers(&mut script);
-        assert_eq!(syncs(&script), 0);
+        assert_eq!(syncs(&script), (0, 0));
         end(&mut script);
         script.finish_syncs();
         let marked = script.node.gate().standing().version();
         assert_eq!(marked, Some(script.header.version));
     }
+}
+
+#[test]
+fn no_mark_or_ack_counts_before_both_files_are_synced() {
+    for first in [0, 1] {
+        let mut script = Script::serving();
+        script.pass(MOMENT);
+        apply_anothers(&mut script);
+        script.finish_syncs();
+        script.now += MOMENT / 4;
+        apply_anothers(&mut script);
+        let next = anothers_write(&script);
+        script.spread(&next);
+        assert_eq!(syncs(&script), (1, 1));
+        let counts = |script: &Script| {
+            let marked = script.node.gate().standing().version();
+            [
+                marked == Some(script.header.version),
+                script.has_acked(&next),
+            ]
+        };
+        let job = script.held_syncs.as_mut().unwrap().remove(first);
+        script.handle(Event::Done(job.run()));
+        script.pass(SECOND);
+        assert_eq!(counts(&script), [false; 2]);
+        script.finish_syncs();
+        assert_eq!(counts(&script), [true; 2]);
+    }
+}
+
+#[test]
+fn the_marks_file_waits_for_a_log_that_lacks_its_block() {
+    let mut script = Script::serving();
+    script.pass(MOMENT);
+    script.held_syncs = Some(Vec::new());
+    script.spread(&child_of(&script.header));
+    script.anchor(&child_of(&script.header));
+    let block = anothers_write(&script);
+    script.anchor(&block);
+    script.spread(&block);
+    assert!(script.has_applied(&block));
+    script.finish_syncs();
+
+    let before = script.disk.contents();
+    assert_eq!(syncs(&script), (1, 0));
+    script.finish_syncs();
+    let mut files = script.disk.contents().into_iter();
+    assert!(files.any(|(name, bytes)| name.starts_with("mark-") && before[&name] != bytes));
 }
