@@ -43,3 +43,14 @@ pub use serve::backup::Backup;
 pub use serve::gate::*;
 pub use serve::loan::{Lent, Loan, Lookup, Wanted};
 pub use write::intake::{HashedWrite, TakenWrite};
+
+/// For one experiment only.
+#[macro_export]
+macro_rules! switch {
+    ($name:literal, $usual:expr) => {{
+        static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($usual, |it| it.parse().unwrap())
+        });
+        *IT
+    }};
+}

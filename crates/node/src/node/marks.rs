@@ -52,6 +52,7 @@ impl Marks {
             let hold = Some(gap)
                 .filter(|it| *it < LONGEST_HOLD)
                 .unwrap_or_default();
+            let hold = (hold * crate::switch!("K_HOLD", 1) as u32).min(LONGEST_HOLD);
             self.push(header.height, change, header.version, hold, cx);
         }
     }

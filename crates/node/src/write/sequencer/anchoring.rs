@@ -113,7 +113,7 @@ impl Anchoring {
         });
         let held = self.held.take();
         if !is_retry && head.height <= self.carried.0 {
-            let until = held.map_or(cx.now + HOLD, |(_, until)| until);
+            let until = held.map_or(cx.now + Duration::from_micros(crate::switch!("K_ANCHOR", 3000)), |(_, until)| until);
             cx.due(until);
             self.held = Some((anchor, until));
             return;
@@ -146,7 +146,7 @@ impl Anchoring {
         let limit = if is_far(tally, cx) {
             MAX_CARRIED_BYTES / 2
         } else {
-            MAX_NEAR_BYTES
+            crate::switch!("K_NEAR", 4096) as usize
         };
         // While nothing is stored, each carried block is one more that readers must fetch.
         if bytes > limit || tally.is_overdue(self.stored + 1, cx.now) {

@@ -319,13 +319,13 @@ impl Sequencer {
         }
         let nodes = cx.view.slots.len() as u32;
         let further = nodes.saturating_sub(FURTHER_SPACING.0);
-        let mut spacing = SPACING_PER_NODE * (nodes - further) + FURTHER_SPACING.1 * further;
+        let mut spacing = Duration::from_micros(crate::switch!("K_SPACING", 100)) * (nodes - further) + FURTHER_SPACING.1 * further;
         if inbox.bytes() >= QUICK_BLOCK_BYTES && !self.weight.is_heavy {
             spacing = spacing.min(BUSY_SPACING.max(spacing / 3));
         }
         let height = self.draft.height();
         if height > self.anchoring.stored + 1 {
-            spacing = spacing.max(BUSY_SPACING);
+            spacing = spacing.max(Duration::from_micros(crate::switch!("K_BUSY", 2000)));
         }
         self.linger.note(inbox.arrivals, cx.now);
         let is_work_due = inbox.has(self.term)
