@@ -114,6 +114,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The cost of a derive through the agent](the-cost-of-the-agent.md)
 - [HTTP/2's late bodies, the agent's wake-ups, and long reads](wake-ups-and-late-bodies.md)
 - [A lease for plain clients](a-lease-for-plain-clients.md)
+- [Checks without the leader](checks-without-the-leader.md)
 - [One caller through each interface](one-caller-through-each-interface.md)
 - [One function answers a request](one-way-for-a-request.md)
 - [What a fleet's request costs](a-fleets-request.md)

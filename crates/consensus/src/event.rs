@@ -1,8 +1,10 @@
 //! What comes out of a replica.
 
+use kedge_core::session::Horizon;
+
 use crate::{
     Message,
-    api::{Confirmed, Incarnation, Position, ProposalId, Slot, Write},
+    api::{ConfirmId, Confirmed, Incarnation, Position, ProposalId, Slot, Write},
 };
 
 /// What the caller must do or know. The state machine may already be ahead of the event in hand.
@@ -28,6 +30,8 @@ pub enum Event<Output> {
     Abandoned(ProposalId),
     /// Answers every confirm up to and including `id`.
     Confirmed(Confirmed),
+    /// For the same, while the leader is late: a quorum's bounds on all that was committed before they were asked for.
+    Stood(ConfirmId, Horizon),
     /// This replica has won an election, and its state may still be behind. What it proposes now commits with its
     /// term's first entry, a round trip sooner.
     Elected,

@@ -95,6 +95,13 @@ pub fn place(address: &str) -> [u8; 8] {
     Hash::of_bytes(address.as_bytes()).truncated()
 }
 
+/// Whether those that `agrees` holds for are a quorum of a [`Stand`]'s electorates.
+pub fn has_majorities(electorates: &[Vec<u64>], agrees: impl Fn(u64) -> bool) -> bool {
+    let has_majority =
+        |ids: &Vec<u64>| 2 * ids.iter().filter(|id| agrees(**id)).count() > ids.len();
+    !electorates.is_empty() && electorates.iter().all(has_majority)
+}
+
 impl Query {
     /// Padded, so that nobody can use a replica to multiply traffic.
     pub fn encode(&self) -> Vec<u8> {
@@ -138,10 +145,8 @@ impl Tally {
                 .iter()
                 .filter(|it| it.0.electorates == stand.electorates)
         };
-        let agrees = |id: &&u64| alike().any(|it| it.0.id == **id);
-        let has_majority = |ids: &Vec<u64>| 2 * ids.iter().filter(agrees).count() > ids.len();
         // † Fewer could all have missed a revocation.
-        if stand.electorates.is_empty() || !stand.electorates.iter().all(has_majority) {
+        if !has_majorities(&stand.electorates, |id| alike().any(|it| it.0.id == id)) {
             return None;
         }
         let mut members = finding.members;

@@ -113,6 +113,31 @@ pub struct Confirm {
     /// The root of the clients' nonces that want a lease.
     pub nonces: Option<Hash>,
     pub report: Option<Report>,
+    /// Whether it also wants a [`ToNode::Stands`], should the leader be late.
+    #[serde(with = "crate::format::since_7")]
+    pub takes_stand: bool,
+}
+
+/// Bounds on the registry's state, which a quorum can give without its leader. Nothing that was committed before they
+/// were asked for lies beyond them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Horizon {
+    /// Exact: that view is committed.
+    pub epoch: u64,
+    /// It may never be anchored.
+    pub height: u64,
+    pub time_ms: u64,
+}
+
+impl Horizon {
+    /// The bounds that cover both.
+    pub fn widened(self, other: Self) -> Self {
+        Self {
+            epoch: self.epoch.max(other.epoch),
+            height: self.height.max(other.height),
+            time_ms: self.time_ms.max(other.time_ms),
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -249,6 +274,8 @@ pub enum ToNode {
     Handover(IncarnationId, Handover),
     /// At format 7. It also comes unasked while the witnesses are stalled.
     Witnessed(Witnessed),
+    /// At format 7, ahead of the answer to that confirm: the view that it named still stands.
+    Stands(u64, Horizon),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -112,6 +112,8 @@ pub enum Request {
         /// The Merkle root of nonces that want a lease.
         nonces: Option<Hash>,
     },
+    /// The same for keys alone. While the registry's leader is late, a quorum without it can give that [`Permit`].
+    Stand { token: u64 },
     Write {
         token: u64,
         caller: Arc<Caller>,

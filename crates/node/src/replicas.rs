@@ -46,6 +46,8 @@ struct Replica {
     returned: Option<Duration>,
     is_starved: bool,
     failed: Option<Duration>,
+    /// When it last answered without the leader.
+    stood: Option<Duration>,
 }
 
 impl Replicas {
@@ -87,6 +89,23 @@ impl Replicas {
             (drawbacks, replica.is_starved)
         });
         best.unwrap_or(0) as u8
+    }
+
+    pub fn on_stand(&mut self, slot: u8, now: Duration) {
+        if let Some(replica) = self.slots.get_mut(usize::from(slot)) {
+            replica.stood = Some(now);
+        }
+    }
+
+    /// The nearest that has lately answered without the leader, or else may be about to.
+    pub fn likeliest_to_stand(&self, now: Duration) -> Option<u8> {
+        let nearest_by = |when: fn(&Replica) -> Option<Duration>| {
+            let slots = (0..).zip(&self.slots);
+            let recent = slots.filter(|(_, it)| when(it).is_some_and(|at| now < at + PENALTY));
+            recent.min_by_key(|(_, it)| it.round_trip.unwrap_or(Duration::MAX))
+        };
+        let found = nearest_by(|it| it.stood).or_else(|| nearest_by(|it| it.failed));
+        found.map(|(slot, _)| slot)
     }
 
     /// These are passed over only for one that is as near, since another region costs more than they do.

@@ -1,6 +1,7 @@
 //! A replica's side of its talk with key nodes.
 
 mod objections;
+mod stands;
 mod updates;
 
 use std::{
@@ -211,10 +212,13 @@ impl Registry {
                 self.news.reports.push((from, report));
             }
         }
-        let Confirm {
-            id, epoch, nonces, ..
-        } = confirm;
-        self.ask(from, is_seated, Ask::Confirm { id, epoch, nonces });
+        let ask = Ask::Confirm {
+            id: confirm.id,
+            epoch: confirm.epoch,
+            nonces: confirm.nonces,
+            takes_stand: confirm.takes_stand,
+        };
+        self.ask(from, is_seated, ask);
     }
 
     fn links(&mut self, from: IncarnationId, links: Links) {
@@ -379,7 +383,10 @@ impl Registry {
         let mut leases = self.publisher.leases(roots.collect(), stamp.head.height);
         let (mut updated, since_boot) = (BTreeSet::new(), self.now());
         for Question { from, ask, .. } in questions {
-            if let Ask::Confirm { id, epoch, nonces } = ask {
+            if let Ask::Confirm {
+                id, epoch, nonces, ..
+            } = ask
+            {
                 let reported = self
                     .nodes
                     .reported_chains

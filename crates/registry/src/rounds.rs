@@ -31,6 +31,7 @@ pub(crate) enum Ask {
         id: u64,
         epoch: u64,
         nonces: Option<Hash>,
+        takes_stand: bool,
     },
     /// The sender's keys, or why it has no slot.
     Keys,
@@ -44,6 +45,15 @@ pub(crate) enum Ask {
 }
 
 impl Ask {
+    /// Whether a quorum's word on the view and the time is of use to it.
+    fn takes_stand(&self) -> bool {
+        match self {
+            Self::Confirm { takes_stand, .. } => *takes_stand,
+            Self::Petition(..) => true,
+            Self::Keys | Self::Standing | Self::Carried(_) | Self::Fence(_) => false,
+        }
+    }
+
     pub fn awaits_time(&self, freshness: Freshness, time: &Time) -> bool {
         match self {
             Self::Confirm { .. } | Self::Petition(..) => matches!(freshness, Freshness::CatchingUp),
@@ -74,6 +84,8 @@ pub(crate) struct Rounds {
     started: u64,
     started_at: Duration,
     finished: u64,
+    /// The last round whose questions have had a stand.
+    stood: u64,
     /// What the leader had committed at that round.
     committed: Option<Position>,
 }
@@ -146,6 +158,10 @@ impl Rounds {
         (self.wanted).then(|| (self.started_at + spacing).saturating_sub(now))
     }
 
+    pub fn next_takes_stand(&self) -> bool {
+        self.unasked.iter().any(|it| it.ask.takes_stand())
+    }
+
     /// † `id` must be asked for now, after these questions arrived.
     pub fn start(&mut self, id: ConfirmId, now: Duration) {
         if self.running.len() >= MAX_QUESTIONS {
@@ -170,6 +186,17 @@ impl Rounds {
         let covered = self.running.range_mut(open..);
         for round in covered.take_while(|round| round.id <= confirmed.id) {
             round.outcome = Some(Outcome { position, stamp });
+        }
+    }
+
+    /// Shows `answer` each question that takes this stand, once. It returns whether that one needs nothing more.
+    pub fn stand(&mut self, id: ConfirmId, mut answer: impl FnMut(&Question) -> bool) {
+        let first = self.running.partition_point(|it| it.number <= self.stood);
+        // † The stands of an earlier round may be from before these questions came.
+        for round in self.running.range_mut(first..).take_while(|it| it.id <= id) {
+            let is_done = |it: &mut Question| it.ask.takes_stand() && !it.is_stranger && answer(it);
+            self.questions -= round.questions.extract_if(.., is_done).count();
+            self.stood = round.number;
         }
     }
 

@@ -16,7 +16,7 @@ use crate::ticket::{MAX_LANES, Need, OVERLAP, Ticket};
 const BUSY: usize = 8;
 /// A round with this many costs each of them too little to be worth more waiting.
 const FULL: usize = 512;
-const NEEDS: [Need; 3] = [Need::View, Need::Head, Need::Lease];
+const NEEDS: [Need; 4] = [Need::Stand, Need::View, Need::Head, Need::Lease];
 
 pub struct Gather(Box<[Aligned]>);
 
@@ -168,10 +168,13 @@ impl Part {
         let nonces = MerkleTree::new(open.nonces);
         self.token += MAX_LANES as u64;
         (self.sent_at[need as usize], self.expected_by) = (now, None);
-        let request = Request::Confirm {
-            token: self.token,
-            read: need == Need::Head,
-            nonces: nonces.as_ref().map(MerkleTree::root),
+        let request = match need {
+            Need::Stand => Request::Stand { token: self.token },
+            _ => Request::Confirm {
+                token: self.token,
+                read: need == Need::Head,
+                nonces: nonces.as_ref().map(MerkleTree::root),
+            },
         };
         self.sent.push_back(Sent {
             token: self.token,

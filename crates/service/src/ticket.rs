@@ -30,6 +30,9 @@ pub const OVERLAP: Duration = Duration::from_millis(2);
 /// What a round must wait for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Need {
+    /// The view, and bounds on the head and the time. That is enough for keys, and takes no leader.
+    Stand,
+    /// The view and the head.
     View,
     /// The confirmed head, applied.
     Head,

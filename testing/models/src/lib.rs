@@ -31,6 +31,7 @@ pub fn cases() -> Vec<Case> {
         genesis::restore::cases,
         registry::cases,
         registry::confirm_cases,
+        registry::stand_cases,
         early::cases,
         rotation::cases,
         foundings::cases,

@@ -37,6 +37,11 @@ fn one_round_trip_confirms_are_safe_and_need_each_rule() {
 }
 
 #[test]
+fn checks_without_a_leader_are_safe_and_need_each_rule() {
+    check(registry::stand_cases());
+}
+
+#[test]
 fn early_commits_are_safe_and_need_each_rule() {
     check(early::cases());
 }

@@ -2,6 +2,7 @@
 
 mod floods;
 mod grey;
+mod leaderless;
 
 use std::time::Duration;
 
@@ -20,9 +21,18 @@ const STEP: Duration = Duration::from_micros(250);
 impl World {
     /// The sorted waits of each region's client, at the nodes of its own region that do not send it elsewhere.
     fn time_requests(&mut self, kind: impl Fn(&Self) -> Kind) -> Checked<[Vec<Duration>; 3]> {
+        self.time_requests_of(REGIONS_LIBRARIES, 4000, kind)
+    }
+
+    fn time_requests_of(
+        &mut self,
+        clients: [usize; 3],
+        steps: usize,
+        kind: impl Fn(&Self) -> Kind,
+    ) -> Checked<[Vec<Duration>; 3]> {
         let (mut open, mut waits) = (Vec::new(), [const { Vec::new() }; 3]);
-        for step in 0..6000 {
-            if step % 13 == 0 && step < 4000 {
+        for step in 0..steps + 2000 {
+            if step % 13 == 0 && step < steps {
                 let region = step % 3;
                 let near = self.sides(region).0.into_iter();
                 let mut nodes = Vec::from_iter(near.map(|it| self.machines[it].running[0]));
@@ -32,10 +42,7 @@ impl World {
                         .is_some_and(|gate| !gate.is_starved())
                 });
                 let node = *nodes.choose(&mut self.rng).expect("it has nodes");
-                open.push((
-                    region,
-                    self.begin(REGIONS_LIBRARIES[region], kind(self), Some(node)),
-                ));
+                open.push((region, self.begin(clients[region], kind(self), Some(node))));
             }
             self.run_for(STEP)?;
             let operations = &self.clients.operations;

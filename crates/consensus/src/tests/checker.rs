@@ -2,6 +2,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use kedge_core::session::Horizon;
 use serde::{Deserialize, Serialize};
 
 use crate::{BadSnapshot, Stand, StateMachine};
@@ -13,6 +14,8 @@ pub struct Chain {
     pub notable: usize,
     /// The length from which slots may go off duty.
     pub raised_at: usize,
+    /// The highest number of a command so far.
+    highest: u64,
     hash: u64,
 }
 
@@ -35,12 +38,27 @@ impl StateMachine for Chain {
         (self.hash, number, command.len()).hash(&mut hasher);
         self.hash = hasher.finish();
         self.length += 1;
+        self.highest = self.highest.max(number);
         self.notable += usize::from(!Self::is_routine(command));
         (number, *self)
     }
 
     fn is_routine(command: &[u8]) -> bool {
         !command[0].is_multiple_of(8)
+    }
+
+    fn horizon(&self) -> Option<Horizon> {
+        Some(Horizon {
+            epoch: self.notable as u64,
+            height: self.highest,
+            time_ms: 0,
+        })
+    }
+
+    fn horizon_after(&self, command: &[u8]) -> Option<Horizon> {
+        let height = u64::from_le_bytes(*command.first_chunk()?);
+        let own = self.horizon().filter(|_| Self::is_routine(command))?;
+        Some(Horizon { height, ..own })
     }
 
     fn knows_duty(&self) -> bool {
@@ -96,6 +114,11 @@ impl History {
                 "stale stands: {stands:?}"
             );
         }
+    }
+
+    pub fn bounded(&self, bound: Horizon, floor: usize) {
+        let due = self.0[..floor].last().and_then(Chain::horizon);
+        assert_eq!(bound.widened(due.unwrap_or_default()), bound, "stale stand");
     }
 
     /// `floor` is the history's length when the confirm was asked for.

@@ -48,6 +48,23 @@ fn a_clone_gives_a_deposed_leader_neither_commits_nor_confirms() {
 }
 
 #[test]
+fn followers_that_stand_bound_a_commit_that_only_the_lost_leader_knows_of() {
+    let mut world = three();
+    world.hold(|_, _, body| {
+        let is_bare =
+            |it: &RaftKind| matches!(it, RaftKind::Append { entries, .. } if !entries.is_empty());
+        matches!(body, Body::Raft(it) if !is_bare(&it.kind)) && !is_ack(body)
+    });
+    assert!(world.propose(1, 1, 0));
+    world.until(|world| world.history.len() == 2);
+    world.kill(1);
+    assert_eq!(world.replica(0).machine().length, 1);
+    world.confirm(0);
+    world.until(|world| world.stands > 0);
+    assert!(world.is_waiting(0));
+}
+
+#[test]
 fn a_learner_that_has_fallen_far_behind_gets_no_vote() {
     let mut world = three();
     let clone = world.add_host(0, world.hosts[0].disk.clone());

@@ -39,6 +39,7 @@ pub struct World {
     /// How long each proposal and each confirm took.
     pub commit_waits: Vec<Duration>,
     pub confirm_waits: Vec<Duration>,
+    pub stands: usize,
     pub abandoned: usize,
     /// Whether followers may apply proposals early.
     pub hurries: bool,
@@ -123,6 +124,7 @@ impl World {
             history: History::default(),
             commit_waits: Vec::new(),
             confirm_waits: Vec::new(),
+            stands: 0,
             abandoned: 0,
             hurries: !seed.is_multiple_of(3),
             sent_bytes: 0,
@@ -290,7 +292,10 @@ impl World {
 
     pub fn confirm(&mut self, host: usize) {
         let process = self.hosts[host].process.as_mut().unwrap();
-        let id = process.replica.confirm();
+        let id = match process.replica.machine().knows_duty() {
+            true => process.replica.confirm_or_stand(),
+            false => process.replica.confirm(),
+        };
         process
             .confirms
             .push_back((id, self.history.len(), self.now));
@@ -514,6 +519,11 @@ impl World {
                     self.history.confirmed(&confirmed.summary, floor);
                     self.confirm_waits.push(self.now - at);
                 }
+            }
+            Event::Stood(covered, bound) => {
+                let asked = process.confirms.iter().filter(|(id, ..)| *id <= covered);
+                asked.for_each(|(_, floor, _)| self.history.bounded(bound, *floor));
+                self.stands += 1;
             }
             Event::StartedLeading { .. } => assert!(!std::mem::replace(&mut process.leading, true)),
             Event::StoppedLeading => assert!(std::mem::take(&mut process.leading)),

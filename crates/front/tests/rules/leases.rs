@@ -30,7 +30,7 @@ fn is_answered(port: &mut Port, request: frames::Request<'_>, refusal: Option<Re
         });
         while !answer.is_finished() {
             match (port.requests.recv_timeout(script::MOMENT), refusal.clone()) {
-                (Ok(Request::Confirm { token, .. }), Some(refusal)) => {
+                (Ok(Request::Confirm { token, .. } | Request::Stand { token }), Some(refusal)) => {
                     let result = Err(refusal);
                     port.front.reply(Reply::Confirmed { token, result });
                 }

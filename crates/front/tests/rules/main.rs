@@ -339,7 +339,10 @@ fn a_stamped_derive_needs_no_confirm_only_within_a_leases_time_after_one_that_ha
             });
             while !answer.is_finished() {
                 match (port.requests.recv_timeout(script::MOMENT), refusal.clone()) {
-                    (Ok(Request::Confirm { token, .. }), Some(refusal)) => {
+                    (
+                        Ok(Request::Confirm { token, .. } | Request::Stand { token }),
+                        Some(refusal),
+                    ) => {
                         let result = Err(refusal);
                         port.front.reply(Reply::Confirmed { token, result });
                     }
@@ -514,7 +517,10 @@ impl Port {
     }
 
     fn grant(&mut self, request: Request) {
-        assert!(matches!(request, Request::Confirm { .. }));
+        assert!(matches!(
+            request,
+            Request::Confirm { .. } | Request::Stand { .. }
+        ));
         let seen = self.script.outputs.len();
         self.script.handle(Event::Request(request));
         // A later round would begin only once this one is overdue, and the port would see a cut.

@@ -45,8 +45,15 @@ impl Node {
         let nonces = self.permits.nonces_for(&self.rounds, self.cx.now);
         let report = self.rounds.is_report_due(&self.cx).then(|| self.report());
         let known = self.known();
-        self.rounds
-            .start(epoch, nonces, report, known, &self.replicas, &mut self.cx);
+        let takes_stand = self.cx.view.format >= Format::V7 && self.permits.takes_stand();
+        self.rounds.start(
+            (epoch, takes_stand),
+            nonces,
+            report,
+            known,
+            &self.replicas,
+            &mut self.cx,
+        );
     }
 
     pub fn view(&self) -> &Arc<View> {
@@ -108,6 +115,10 @@ impl Node {
             ToNode::Ruling(..) => {}
             ToNode::Disputed => self.knowledge.is_disputed = true,
             ToNode::Confirmed(confirmed) => self.on_confirmed(slot, *confirmed),
+            ToNode::Stands(round, horizon) => {
+                self.replicas.on_stand(slot, self.cx.now);
+                self.permits.on_stand(round, horizon, &mut self.cx);
+            }
             ToNode::Notice(stamp) => {
                 if stamp.epoch > self.cx.view.epoch {
                     self.rounds.want();

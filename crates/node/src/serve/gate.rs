@@ -569,6 +569,8 @@ pub struct Permit {
     pub(crate) gate: Arc<GateOfRound>,
     pub(crate) read: bool,
     pub(crate) is_cached_only: bool,
+    /// Whether it is from a quorum without the leader. Its head and its time are then only upper bounds.
+    pub(crate) is_stand: bool,
     pub(crate) awaited: AwaitedChange,
     /// The era and the height that were confirmed.
     pub head: (u32, u64),
@@ -645,7 +647,20 @@ impl Permit {
         Self { read: true, ..self }
     }
 
+    /// If not, the caller may have to be refused, and only a confirm can tell for what.
+    pub fn can_judge(&self, caller: &Caller) -> bool {
+        let is_good_throughout = |view: &View| {
+            let times_ms = [self.gate.time_ms(), 1000 * u64::from(self.latest_s)];
+            (times_ms.iter()).all(|&time_ms| view.authorize(caller, time_ms).is_ok())
+        };
+        !self.is_stand || (self.gate.standing().view.as_deref()).is_some_and(is_good_throughout)
+    }
+
     pub fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {
+        // † A stand does not move the node's own time.
+        if !self.can_judge(caller) {
+            return Err(Refusal::NoRegistry.into());
+        }
         self.gate.keys(caller, count)
     }
 }

@@ -13,7 +13,7 @@ use kedge_core::{
     clock::Span,
     ids::Hash,
     lease::{Lease, MerkleTree, Roster},
-    session::Stamp,
+    session::{Horizon, Stamp},
     status::Refusal,
     timing::CONFIRM_PATIENCE,
     view::View,
@@ -44,6 +44,7 @@ struct Waiter {
     deadline: Duration,
     read: bool,
     nonces: Option<Hash>,
+    takes_stand: bool,
 }
 
 struct Nonces {
@@ -87,6 +88,38 @@ impl Permits {
             deadline,
             read,
             nonces,
+            takes_stand: false,
+        });
+    }
+
+    pub fn add_for_keys(&mut self, token: u64, rounds: &mut Rounds, cx: &Context) {
+        self.add(token, false, None, rounds, cx);
+        self.confirming.back_mut().expect("it is there").takes_stand = true;
+    }
+
+    pub fn takes_stand(&self) -> bool {
+        self.confirming.iter().rev().any(|it| it.takes_stand)
+    }
+
+    /// It changes nothing that the node knows, so every limit on serving without a confirm runs on.
+    pub fn on_stand(&mut self, round: u64, horizon: Horizon, cx: &mut Context) {
+        // † A higher epoch may be another history's, and a lower one lacks a change.
+        if horizon.epoch != cx.view.epoch {
+            return;
+        }
+        self.confirming.retain(|waiter| {
+            // † A stand vouches for no head, and for nothing that came after its round began.
+            let is_answered = waiter.takes_stand && waiter.round <= round;
+            if is_answered {
+                let permit = Permit {
+                    is_stand: true,
+                    latest_s: seconds_up(horizon.time_ms),
+                    ..permit((cx.view.era, horizon.height), horizon.time_ms, cx)
+                };
+                let (token, result) = (waiter.token, Ok(permit));
+                cx.reply(Reply::Confirmed { token, result });
+            }
+            !is_answered
         });
     }
 
@@ -151,18 +184,10 @@ impl Permits {
                 }
             };
             let permit = Permit {
-                is_cached_only: false,
-                clock_ms: None,
-                awaited: Default::default(),
-                gate: GateOfRound(cx.gate.clone()).into(),
                 read: waiter.read,
-                epoch: cx.view.epoch,
-                head: (stamp.era, stamp.head.height),
-                time_ms: stamp.time_ms,
-                latest_s: now.map_or(0, |it| {
-                    it.latest_ms.div_ceil(1000).try_into().unwrap_or(u32::MAX)
-                }),
+                latest_s: now.map_or(0, |it| seconds_up(it.latest_ms)),
                 lease,
+                ..permit((stamp.era, stamp.head.height), stamp.time_ms, cx)
             };
             if waiter.read || waiter.nonces.is_some() {
                 let queue = if waiter.read {
@@ -234,4 +259,24 @@ impl Permits {
             });
         }
     }
+}
+
+fn permit(head: (u32, u64), time_ms: u64, cx: &Context) -> Permit {
+    Permit {
+        is_cached_only: false,
+        is_stand: false,
+        clock_ms: None,
+        awaited: Default::default(),
+        gate: GateOfRound(cx.gate.clone()).into(),
+        read: false,
+        epoch: cx.view.epoch,
+        head,
+        time_ms,
+        latest_s: 0,
+        lease: None,
+    }
+}
+
+fn seconds_up(time_ms: u64) -> u32 {
+    time_ms.div_ceil(1000).try_into().unwrap_or(u32::MAX)
 }

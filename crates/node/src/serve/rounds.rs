@@ -153,7 +153,7 @@ impl Rounds {
 
     pub fn start(
         &mut self,
-        epoch: u64,
+        (epoch, takes_stand): (u64, bool),
         nonces: Option<Hash>,
         report: Option<Report>,
         known: Known,
@@ -179,15 +179,21 @@ impl Rounds {
         });
         (self.next, self.wanted, self.started_at) = (id + 1, false, cx.now);
         cx.gate.next_round.store(self.next, SeqCst);
-        cx.tell_registry(
-            slot,
+        let confirm = |report| {
             ToRegistry::Confirm(Confirm {
                 id,
                 epoch,
                 nonces,
                 report,
-            }),
-        );
+                takes_stand,
+            })
+        };
+        cx.tell_registry(slot, confirm(report));
+        // The search for a replica that hears the leader may have led abroad.
+        let standing = replicas.likeliest_to_stand(cx.now);
+        if let Some(other) = standing.filter(|it| takes_stand && *it != slot) {
+            cx.tell_registry(other, confirm(None));
+        }
         cx.due(cx.now + MIN_PATIENCE);
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kedge_core::{
     format::Format,
     ids::Nonce,
-    session::{ToNode, ToRegistry},
+    session::{Horizon, ToNode, ToRegistry},
 };
 use kedge_node::{Event, Output, Request};
 
@@ -62,8 +62,26 @@ fn a_replica_that_only_lacked_a_quorum_is_asked_again_as_soon_as_it_has_one() {
     assert_eq!(last_round(&script).0, NEAR);
 }
 
+#[test]
+fn the_near_replica_is_still_asked_for_keys_while_others_are_tried_for_the_leader() {
+    for has_stood in [false, true] {
+        let mut script = awaiting_the_near_replica();
+        let (slot, id) = last_round(&script);
+        script.await_round();
+        assert_eq!(last_round(&script).0, FAR);
+        if has_stood {
+            script.pass(SECOND);
+            let message = ToNode::Stands(id, Horizon::default());
+            script.handle(Event::Registry { slot, message });
+        }
+        script.handle(Event::Request(Request::Stand { token: 0 }));
+        script.await_round();
+        assert_eq!(last_round(&script).0, NEAR);
+    }
+}
+
 fn awaiting_the_near_replica() -> Script {
-    let mut script = Script::serving();
+    let mut script = Script::serving_at(Format::V7);
     pongs(&mut script, &[NEAR, FAR], true);
     for slot in [FAR, NEAR, NEAR] {
         let id = script.await_round();

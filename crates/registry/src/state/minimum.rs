@@ -46,6 +46,10 @@ impl State {
         self.former_minimum = Some(former).filter(|it| is_due && new < it.count);
     }
 
+    pub(super) fn holds_minimum(&self) -> bool {
+        self.former_minimum.is_some()
+    }
+
     /// A majority has stored a block that was made in this epoch.
     pub(super) fn release_minimum(&mut self, block_epoch: u64) {
         let is_known = |it: &mut FormerMinimum| it.until_epoch <= block_epoch;

@@ -50,7 +50,7 @@ use kedge_core::{
     ids::{Hash, IncarnationId, NodeId},
     log::{Head, Header},
     policy::PolicyChange,
-    session::{Anchor, Stamp},
+    session::{Anchor, Horizon, Stamp},
     status::Refusal,
     trust::TrustRoot,
     view::{Change, Storers, View},
@@ -382,11 +382,17 @@ impl StateMachine for State {
     type Output = Option<Decided>;
 
     fn apply(&mut self, command: &[u8]) -> Self::Output {
+        let foreseen = cfg!(debug_assertions).then(|| self.horizon_after(command));
         let command = wire::decode(command);
         self.broken |= command.is_err();
         let decided = self.execute(command.ok().filter(|_| !self.broken)?);
         self.close_batch();
         self.gather_news();
+        debug_assert!(
+            foreseen.flatten().is_none_or(|bound| {
+                self.horizon().is_some_and(|it| it.widened(bound) == bound)
+            })
+        );
         decided
     }
 
@@ -402,6 +408,30 @@ impl StateMachine for State {
             command,
             Ok(Anchor(..) | Carry(_) | Term { .. } | Time(_) | AuditHeads(_) | EndTokens(_))
         )
+    }
+
+    fn horizon(&self) -> Option<Horizon> {
+        // † A recovery or a dispute begins without a new epoch.
+        (self.is_open() && !self.awaits_witnesses()).then_some(Horizon {
+            epoch: self.view.epoch,
+            height: self.head.height,
+            time_ms: self.time_ms,
+        })
+    }
+
+    fn horizon_after(&self, command: &[u8]) -> Option<Horizon> {
+        let mut bound = self.horizon()?;
+        let mut reach = |head: Head| bound.height = bound.height.max(head.height);
+        match wire::decode(command).ok()? {
+            // † It can end a removal.
+            Command::Anchor(_, anchor) if self.may_change_slots(&anchor.storers) => return None,
+            Command::Anchor(_, anchor) => reach(anchor.head),
+            Command::Carry(carry) => carry.blocks.iter().for_each(|it| reach(it.head)),
+            Command::Time(time_ms) => bound.time_ms = bound.time_ms.max(time_ms),
+            Command::Term { .. } | Command::AuditHeads(_) => {}
+            _ => return None,
+        }
+        Some(bound)
     }
 
     fn knows_duty(&self) -> bool {

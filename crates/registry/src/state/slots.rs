@@ -7,7 +7,7 @@ use kedge_core::{
     policy::{PolicyChange, ReleaseState},
     seats::Seat,
     status::Refusal,
-    view::{Change, SecretState, Slot, SlotState},
+    view::{Change, SecretState, Slot, SlotState, Storers},
 };
 
 use super::{SlotChanges, State};
@@ -84,6 +84,15 @@ impl State {
 
     pub fn count(&self, counts: impl Fn(&Slot) -> bool) -> usize {
         self.view.slots.values().filter(|slot| counts(slot)).count()
+    }
+
+    /// Whether an anchor with these storers could, now or after others that could not.
+    pub(super) fn may_change_slots(&self, storers: &Storers) -> bool {
+        let joiners = self.seats_where(|slot| slot.state == SlotState::Joining);
+        self.view.completes_removal(storers)
+            || joiners.into_iter().any(|it| storers.whole.contains(it))
+            || self.is_on_probation()
+            || self.holds_minimum()
     }
 
     pub fn may_claim(&self, hash: &Hash) -> bool {

@@ -20,6 +20,7 @@ fn ask(world: &mut World, node: usize, epoch: u64, nonces: Option<Hash>) {
         epoch,
         nonces,
         report: None,
+        takes_stand: false,
     };
     world.send(node, ToRegistry::Confirm(confirm));
 }
@@ -288,6 +289,7 @@ fn confirms_that_have_piled_up_get_one_view_and_few_answers() {
             epoch: 0,
             nonces: id.is_multiple_of(2).then(|| Hash::of("nonces", &id)),
             report: None,
+            takes_stand: false,
         };
         world.send(0, ToRegistry::Confirm(confirm));
     }

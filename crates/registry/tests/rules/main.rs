@@ -37,6 +37,7 @@ mod rehearsals;
 mod replaced_orders;
 mod revocations;
 mod roll;
+mod stands;
 mod terms;
 mod time;
 mod trust;

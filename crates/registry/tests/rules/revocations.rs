@@ -192,6 +192,7 @@ fn a_large_view_is_sent_once_however_many_rounds_ask_for_it_and_again_if_it_was_
                     epoch,
                     nonces,
                     report,
+                    takes_stand: false,
                 }),
             );
         }

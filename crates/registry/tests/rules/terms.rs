@@ -172,6 +172,7 @@ fn a_backlog_of_reports_does_not_hurry_the_leaders_timers() {
                 epoch: u64::MAX,
                 nonces: None,
                 report: Some(report),
+                takes_stand: false,
             };
             world.send_as(
                 world.nodes[node].boot.id,

@@ -243,6 +243,7 @@ mod tests {
             epoch: 1,
             nonces: None,
             report: None,
+            takes_stand: false,
         });
         guarding.amend(&mut asked);
         assert!(matches!(

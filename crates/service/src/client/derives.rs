@@ -167,8 +167,12 @@ impl Client {
         {
             return Ok(keys);
         }
-        let ticket = self.confirm_stamped(Need::View, requests, call);
-        let permit = ticket.permit_by(call.deadline()).await?;
+        let mut ticket = self.confirm_stamped(Need::Stand, requests, call);
+        if !(ticket.permit_by(call.deadline()).await?).can_judge(&self.caller) {
+            ticket = self.lane.rounds.confirm_for(Need::View, requests, call);
+            ticket.permit_by(call.deadline()).await?;
+        }
+        let permit = ticket.granted();
         call.check_lease(permit.epoch)?;
         if !self.admit_keys(keys)? {
             Box::pin(self.await_share_of_keys(keys, call)).await?;

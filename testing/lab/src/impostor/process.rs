@@ -164,6 +164,7 @@ impl Actor {
             epoch: 0,
             nonces: None,
             report: None,
+            takes_stand: false,
         }));
         if self.secret.is_some() {
             return;

@@ -12,6 +12,7 @@ use crate::{Case, Rules, set::Set};
 
 const KEPT: &str = "a cold start keeps every commit";
 const ENDED: &str = "the old group can't confirm once a new one has formed";
+const SILENCED: &str = "nor can its voters stand";
 const ONE_SIDE: &str = "any two quorums share a process";
 const SURVIVED: &str = "with two slots never heard, a restart is survived";
 const COLD_STARTED: &str = "a cold start follows a demotion";
@@ -23,6 +24,8 @@ pub enum Rule {
     CommitOnMostSlots,
     /// A confirm hears a majority of all slots, however few vote.
     ConfirmOnMostSlots,
+    /// So does a check without the leader, in which only voters have a say.
+    StandOnMostSlots,
     /// A learner counts as its slot only if it has promised no later group.
     OnlyUnpledgedLearners,
     /// A process erases the promise on its disk only once it votes again.
@@ -226,6 +229,10 @@ impl Model for Shrunk {
                 let members = state.those(|it| it.in_group);
                 !state.formed || !model.is_quorum(state, members, Rule::ConfirmOnMostSlots)
             }),
+            Property::<Self>::always(SILENCED, |model, state| {
+                let voters = state.those(|it| it.in_group && it.votes);
+                !state.formed || !model.is_quorum(state, voters, Rule::StandOnMostSlots)
+            }),
             Property::<Self>::always(ONE_SIDE, |model, state| {
                 let members = state.those(|it| it.in_group);
                 let is_quorum = |set| model.is_quorum(state, set, Rule::CommitOnMostSlots);
@@ -330,6 +337,7 @@ pub fn cases() -> Vec<Case> {
         safe("shrunk/one-of-three", (3, 1), 3),
         needs(Rule::CommitOnMostSlots, KEPT, 2).depth_first(),
         needs(Rule::ConfirmOnMostSlots, ENDED, 2).depth_first(),
+        needs(Rule::StandOnMostSlots, SILENCED, 2).depth_first(),
         needs(Rule::OnlyUnpledgedLearners, ENDED, 2).depth_first(),
         needs_at((3, 1), Rule::OnlyVotersRelease, ENDED, 3),
         needs(Rule::NodesDoNotVouch, ENDED, 1),

@@ -57,6 +57,8 @@ pub struct World {
     pub version: Option<u64>,
     /// How many versions new blocks have given out in their era.
     pub written: u64,
+    /// The epoch by which each petition was heard.
+    pub hearings: Vec<u64>,
 }
 
 pub struct Replica {
@@ -150,6 +152,7 @@ impl World {
             genesis: Genesis::Unknown,
             version: None,
             written: 0,
+            hearings: Vec::new(),
             keys,
             rng,
         };
@@ -484,7 +487,8 @@ impl World {
         let me = self.replicas[slot].process.as_ref().unwrap().0;
         let (to, message) = match output {
             Output::ToNode(to, message) => (to, message),
-            Output::Hear(_) | Output::ToWitness(..) => return,
+            Output::Hear(hearing) => return self.hearings.push(hearing.view.epoch),
+            Output::ToWitness(..) => return,
             Output::Rehearse(order) if let Some(held) = &mut self.rehearsals => {
                 return held.push(order);
             }

@@ -203,6 +203,7 @@ impl Node {
             ToNode::Fence { attempt, .. } => boot.fence = Some(*attempt),
             ToNode::Unfence { attempt } => drop(boot.fence.take_if(|it| it == attempt)),
             ToNode::Pong { .. } | ToNode::Carried(_) | ToNode::Reach(_) | ToNode::Witnessed(_) => {}
+            ToNode::Stands(..) => {}
         }
         self.boot.heard.push(message);
     }
@@ -323,6 +324,7 @@ impl Node {
                 epoch: view.map_or(0, |it| it.epoch),
                 nonces: None,
                 report: Some(report),
+                takes_stand: false,
             }));
             messages.extend(self.answer_to_the_roll(now));
             if self.script.claims && view.is_some_and(|it| it.secret == SecretState::Unclaimed) {

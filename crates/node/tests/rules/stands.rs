@@ -1,0 +1,85 @@
+//! What a node takes from a quorum without the registry's leader.
+
+use kedge_core::{
+    format::Format,
+    policy::Caller,
+    session::{Horizon, ToNode},
+};
+use kedge_node::{Event, Permit, Reply, Request};
+use kedge_testkit::script::*;
+
+/// Returns the round that it begins.
+fn ask(script: &mut Script, token: u64) -> u64 {
+    script.handle(Event::Request(Request::Stand { token }));
+    script.begin_round().id
+}
+
+fn present(script: &Script) -> Horizon {
+    Horizon {
+        epoch: script.view.epoch,
+        height: script.stamp.head.height,
+        time_ms: script.stamp.time_ms,
+    }
+}
+
+fn permits(script: &Script) -> Vec<(u64, Permit)> {
+    let permits = script.replies().filter_map(|it| match it {
+        Reply::Confirmed { token, result } => Some((*token, result.clone().ok()?)),
+        _ => None,
+    });
+    permits.collect()
+}
+
+#[test]
+fn a_stand_answers_only_for_keys_that_were_asked_for_before_its_round() {
+    let mut script = Script::serving_at(Format::V7);
+    let round = ask(&mut script, 1);
+    ask(&mut script, 2);
+    let rounds = script.node.gate().rounds().answered;
+    script.tell(ToNode::Stands(round, present(&script)));
+    let [(1, permit)] = &permits(&script)[..] else {
+        panic!("{:?}", permits(&script))
+    };
+    assert!(permit.keys(&caller(), 1).is_ok());
+    assert_eq!(script.node.gate().rounds().answered, rounds);
+}
+
+#[test]
+fn a_stand_for_another_epoch_answers_nothing() {
+    let mut script = Script::serving_at(Format::V7);
+    let round = ask(&mut script, 1);
+    for epoch in [script.view.epoch - 1, script.view.epoch + 1] {
+        let horizon = present(&script);
+        script.tell(ToNode::Stands(round, Horizon { epoch, ..horizon }));
+    }
+    assert!(permits(&script).is_empty());
+}
+
+#[test]
+fn a_stand_gives_no_key_for_a_certificate_that_may_have_ended() {
+    let mut script = Script::serving_at(Format::V7);
+    let round = ask(&mut script, 1);
+    let mut horizon = present(&script);
+    horizon.time_ms += 60_000;
+    script.tell(ToNode::Stands(round, horizon));
+    let permit = permits(&script).remove(0).1;
+    let gives = |expires_ms| {
+        let caller = Caller {
+            expires_ms,
+            ..caller()
+        };
+        permit.keys(&caller, 1).is_ok()
+    };
+    let ends_ms = [horizon.time_ms - 1000, horizon.time_ms + 2000];
+    assert_eq!(ends_ms.map(gives), [false, true]);
+}
+
+#[test]
+fn at_format_6_no_stand_is_asked_for() {
+    let asks = |format| {
+        let mut script = Script::serving_at(format);
+        ask(&mut script, 1);
+        script.begin_round().takes_stand
+    };
+    assert_eq!([Format::V6, Format::V7].map(asks), [false, true]);
+}
