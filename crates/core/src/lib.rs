@@ -63,3 +63,12 @@ pub mod warm;
 pub mod wire;
 pub mod witnesses;
 pub mod write;
+
+/// For one experiment: whether `KEDGE_SWITCHES` has this digit.
+pub fn switch(number: u32) -> bool {
+    static ON: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
+        let digits = std::env::var("KEDGE_SWITCHES").unwrap_or_default();
+        digits.chars().filter_map(|it| Some(1 << it.to_digit(10)?)).sum()
+    });
+    *ON >> number & 1 == 1
+}

@@ -8,7 +8,7 @@ use kedge_core::{format::Format, ids::Nonce, session::ToRegistry};
 use rand::Rng;
 
 pub(crate) use self::lookout::Lookout;
-use crate::context::Context;
+use crate::{context::Context, serve::distances::least_of_late};
 
 const PING_PERIOD: Duration = Duration::from_secs(2);
 /// While no replica is known to be ready, as at a cluster's start.
@@ -36,6 +36,8 @@ pub(crate) struct Replicas {
 #[derive(Clone, Default)]
 struct Replica {
     round_trip: Option<Duration>,
+    /// The same, but steady to a millisecond.
+    distance: Option<Duration>,
     /// When the newest ping that it has answered went out.
     answered: Duration,
     nonce: Option<Nonce>,
@@ -54,7 +56,7 @@ impl Replicas {
     pub fn new(count: usize, cx: &mut Context) -> Self {
         Self {
             slots: vec![Replica::default(); count.max(1)],
-            offset: cx.rng.next_u32() as usize,
+            offset: cx.rng.next_u32() as usize * usize::from(!kedge_core::switch(5)),
             pings: VecDeque::new(),
             lateness: Duration::ZERO,
         }
@@ -115,6 +117,10 @@ impl Replicas {
         }
     }
 
+    pub fn distance(&self, slot: u8) -> Option<Duration> {
+        self.slots.get(usize::from(slot))?.distance
+    }
+
     pub fn nonce(&self, slot: u8) -> Option<Nonce> {
         self.slots.get(usize::from(slot))?.nonce
     }
@@ -158,6 +164,7 @@ impl Replicas {
             replica.round_trip = Some(replica.round_trip.map_or(took, |old| {
                 took.min(old + old / 4 + Duration::from_millis(1))
             }));
+            replica.distance = Some(least_of_late(replica.distance.unwrap_or(took), took));
             // It failed only for want of a quorum, which it now has.
             if std::mem::replace(&mut replica.is_excused, !ready) && ready {
                 (replica.failed, replica.returned) = (None, Some(now));

@@ -214,6 +214,19 @@ impl Line {
         task
     }
 
+    /// For short work that waits for nothing. It runs in the caller's step, unless it would overtake a task of this line.
+    pub fn run_now<T>(&self, work: impl FnOnce() -> Option<T>) -> Option<T> {
+        if self.state.lock().is_active {
+            return None;
+        }
+        let began = Instant::now();
+        let done = work()?;
+        let took = began.elapsed().clamp(LEAST_CHARGED, MOST_CHARGED);
+        self.state.lock().used += took;
+        self.busy_ns.fetch_add(took.as_nanos() as u64, Relaxed);
+        Some(done)
+    }
+
     /// About how long a new task would wait.
     pub fn wait(&self) -> Duration {
         let state = self.state.lock();

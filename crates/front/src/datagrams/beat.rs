@@ -46,7 +46,7 @@ const GLANCE_WORK: Duration = Duration::from_micros(1500);
 
 /// How many beats of each kind a bar has.
 #[derive(Clone, Copy, Debug, PartialEq)]
-struct Tempo {
+pub(super) struct Tempo {
     glances: u32,
     reads: u32,
     writes: u32,
@@ -91,6 +91,8 @@ struct Load {
 pub struct Beat {
     in_a_bar: AtomicU32,
     glances_in_a_bar: AtomicU32,
+    /// How much sooner it comes here.
+    lead_us: AtomicU32,
     wanted: Notify,
     struck: Notify,
 }
@@ -118,9 +120,14 @@ impl Beats {
             (false, false) => (&self.renewals, CROWD, answers.pending.is_empty()),
         };
         let is_busy = self.count(is_callers && answers.was_used) != Tempo::QUIET && is_crowd(lane);
+        let mut lead = Duration::ZERO;
+        if answers.has_write && !answers.has_read && kedge_core::switch(2) {
+            lead = Some(lane.service.gate.distances.to_leader() / 2).filter(|it| *it > GLANCE_WORK).unwrap_or_default();
+            beat.lead_us.store(lead.as_micros() as u32, Relaxed);
+        }
         let waits = || match is_busy {
             // What the glance at this beat has read had come before it.
-            true => beat.phase().0 >= GLANCE_WORK,
+            true => !lead.is_zero() || beat.phase().0 >= GLANCE_WORK,
             false => lane.service.sessions() >= fewest,
         };
         if is_busy {
@@ -129,12 +136,18 @@ impl Beats {
         (!answers.pending.is_empty() && waits()).then_some(beat)
     }
 
-    fn count(&self, is_callers: bool) -> Tempo {
+    pub(super) fn count(&self, is_callers: bool) -> Tempo {
         let mut load = self.load.lock();
-        if let Some(tempo) = load.count(is_callers, Step::current().began) {
+        if let Some(mut tempo) = load.count(is_callers, Step::current().began) {
+            if tempo == Tempo::BUSY && kedge_core::switch(6) {
+                tempo.glances = 14;
+            }
+            if tempo != Tempo::QUIET && kedge_core::switch(7) {
+                tempo.reads = 7;
+            }
             for (beat, in_a_bar) in [
                 (&self.glance, tempo.glances),
-                (&self.reads, tempo.reads),
+                (&self.reads, if kedge_core::switch(3) && tempo != Tempo::QUIET { 14 } else { tempo.reads }),
                 (&self.writes, tempo.writes),
             ] {
                 beat.in_a_bar.store(in_a_bar, Relaxed);
@@ -163,6 +176,7 @@ impl Load {
             return None;
         }
         self.tempo = match self.datagrams as f32 / passed.as_secs_f32() {
+            1500.0..BUSY_RATE if kedge_core::switch(1) => Tempo::BUSY,
             ..BUSY_RATE => Tempo::QUIET,
             BUSY_RATE..FULL_RATE => Tempo::BUSY,
             _ => Tempo::FULL,
@@ -187,6 +201,7 @@ impl Beat {
         let beat = Arc::new(Self {
             in_a_bar: in_a_bar.into(),
             glances_in_a_bar: in_a_bar.into(),
+            lead_us: AtomicU32::new(0),
             wanted: Notify::new(),
             struck: Notify::new(),
         });
@@ -205,7 +220,7 @@ impl Beat {
     fn phase(&self) -> (Duration, Duration) {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
         phase(
-            now,
+            now + Duration::from_micros(self.lead_us.load(Relaxed).into()),
             self.in_a_bar.load(Relaxed),
             self.glances_in_a_bar.load(Relaxed),
         )

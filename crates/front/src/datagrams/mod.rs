@@ -1,7 +1,7 @@
 //! Library clients without a connection, over [sessions](kedge_core::frames::datagram).
 //!
 //! A thread's reader opens each datagram. Its frames are then answered as a connection's are, by a task
-//! in their app's line.
+//! in their app's line. While nothing waits, the reader answers a lone leased derive itself.
 //!
 //! Invariants: nothing is charged to an app, or recorded, for a datagram that is forged or replayed.
 //! An address that has not shown that it hears gets no more bytes than came from it.
@@ -132,6 +132,15 @@ impl Port {
         self.owe_call(remote);
         true
     }
+
+    /// For a datagram that is answered.
+    fn add_hints(&self, remote: &mut Remote, answers: &mut Answers<'_>, arrival: Arrival) {
+        answers.stated_ms = remote.stated_ms;
+        answers.state_queue(arrival.waited);
+        remote.stated_ms = answers.stated_ms;
+        remote.place.answered(self.now());
+        (answers.out).extend(self.pause(remote, arrival).unwrap_or_default());
+    }
 }
 
 impl Datagrams {
@@ -189,11 +198,13 @@ impl Datagrams {
     }
 
     fn take_all(&self, batch: &mut Batch, sieve: &Sieve, mut network: Network) {
+        // A storm must queue in its app's line, and not in the kernel with all the others.
+        let has_time = batch.is_all() && sieve.is_open() && kedge_core::switch(0);
         for (datagram, arrival, waited) in batch.datagrams() {
             // The kernel may have let it in before the sieve narrowed.
             if sieve.passes(datagram)
                 && self
-                    .take(datagram, arrival, waited, sieve, &mut network)
+                    .take(datagram, arrival, (waited, has_time), sieve, &mut network)
                     .is_none()
             {
                 self.lane.meters.datagrams_refused.fetch_add(1, Relaxed);
@@ -205,7 +216,7 @@ impl Datagrams {
         &self,
         datagram: &mut [u8],
         arrival: &RecvMeta,
-        waited: Duration,
+        (waited, has_time): (Duration, bool),
         sieve: &Sieve,
         network: &mut Network,
     ) -> Option<()> {
@@ -269,6 +280,7 @@ impl Datagrams {
         let arrival = Arrival::new(waited, network.wait, sieve);
         if let Some(Message::Frames(frames)) = message
             && !self.port.drops(&mut remote, &frames, waited, arrival)
+            && !(has_time && self.derive_now(&mut remote, &frames, arrival).is_some())
         {
             // Beyond the app's share for requests, so that each is refused in words.
             let held = remote.client.hold_unsent(frames.len())?;
@@ -281,6 +293,23 @@ impl Datagrams {
             remote.client.spawn(answer).detach();
         }
         Some(())
+    }
+
+    fn derive_now(&self, remote: &mut Remote, frames: &[u8], arrival: Arrival) -> Option<()> {
+        let client = remote.client.clone();
+        client.run_now(|| {
+            let mut answers = Answers::without_watches(&client);
+            answers.answer_lone_derive(frames)?;
+            let reply = answers.out.len();
+            self.port.add_hints(remote, &mut answers, arrival);
+            answers.out.rotate_left(reply);
+            if client.lane.service.is_draining() {
+                answers.reply(0, Reply::GoingAway);
+            }
+            remote.send_frames(&answers.out);
+            self.beats.count(true);
+            Some(())
+        })
     }
 
     /// Makes it a client of this thread, and charges its app for what it takes.
@@ -340,11 +369,7 @@ async fn answer(
         if port.drops(&mut remote, &frames, queued, arrival) {
             return;
         }
-        answers.stated_ms = remote.stated_ms;
-        answers.state_queue(arrival.waited);
-        remote.stated_ms = answers.stated_ms;
-        remote.place.answered(port.now());
-        (answers.out).extend(port.pause(&mut remote, arrival).unwrap_or_default());
+        port.add_hints(&mut remote, &mut answers, arrival);
     }
     let hints = answers.out.len();
     let send = |answers: &mut Answers<'_>| {

@@ -158,6 +158,11 @@ impl Batch {
         }
     }
 
+    /// Whether the socket had no more.
+    pub fn is_all(&self) -> bool {
+        self.count < BATCH_SIZE
+    }
+
     /// How long the last has waited in the kernel.
     pub fn waited(&self) -> Duration {
         let last = self.arrivals[..self.count].last();

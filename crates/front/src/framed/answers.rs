@@ -166,6 +166,12 @@ impl<'a> Answers<'a> {
         }
     }
 
+    /// `None`, and nothing is done, unless `input` is just one derive that need not wait.
+    pub fn answer_lone_derive(&mut self, input: &[u8]) -> Option<()> {
+        let (frame, length) = frames::decode::<RequestFrame>(input).ok()??;
+        (length == input.len()).then(|| self.derive_leased(&frame, &mut None))?
+    }
+
     /// Whether it is time to write.
     pub fn is_full(&self) -> bool {
         self.out.len() >= TURN_BYTES

@@ -234,6 +234,8 @@ impl Node {
         self.rounds.vouch(&round);
         let sequencer = stamp.sequencer.and_then(|it| self.cx.seat_of(&it));
         let prompt = self.relay.prompt().iter().chain(sequencer).collect();
+        let to_leader = self.replicas.distance(stamp.leader).unwrap_or_default();
+        self.cx.gate.distances.note_leader(to_leader);
         self.replicas.set_starved(&starved.replicas);
         self.cx.set_starved(starved, &prompt);
         self.cx.count(|counters| &counters.confirms, 1);

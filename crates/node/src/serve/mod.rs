@@ -2,7 +2,7 @@
 
 pub mod backup;
 pub(crate) mod borrower;
-mod distances;
+pub(crate) mod distances;
 pub mod gate;
 pub mod loan;
 pub mod permits;

@@ -182,6 +182,11 @@ impl Client {
         self.app.line.spawn(work)
     }
 
+    /// The same, for work that waits for nothing. `None` if it must be spawned after all.
+    pub fn run_now<T>(&self, work: impl FnOnce() -> Option<T>) -> Option<T> {
+        self.app.line.run_now(work)
+    }
+
     /// About how long more work for its app would wait for the thread.
     pub fn line_wait(&self) -> std::time::Duration {
         self.app.line.wait()
