@@ -62,3 +62,24 @@ pub mod view;
 pub mod warm;
 pub mod wire;
 pub mod write;
+
+// KNOB
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static IT: std::sync::OnceLock<f32> = std::sync::OnceLock::new();
+        *IT.get_or_init(|| std::env::var($name).map_or($default as f32, |it| it.parse().unwrap()))
+    }};
+}
+#[macro_export]
+macro_rules! on {
+    ($name:literal) => { $crate::knob!($name, 0) > 0.0 };
+}
+#[macro_export]
+macro_rules! knob_ms {
+    ($name:literal, $default:expr) => { std::time::Duration::from_secs_f32($crate::knob!($name, $default) / 1000.0) };
+}
+pub static COUNTS: std::sync::Mutex<std::collections::BTreeMap<&'static str, u32>> = std::sync::Mutex::new(std::collections::BTreeMap::new());
+pub fn count(name: &'static str) {
+    if on!("COUNT") { *COUNTS.lock().unwrap().entry(name).or_default() += 1; }
+}

@@ -41,8 +41,6 @@ const BUSY: Duration = Duration::from_millis(10);
 const QUEUE_WEIGHTS: (f32, f32) = (1.5, 4.0);
 /// What is known of a queue counts half as much after this.
 const QUEUE_HALF_LIFE: Duration = Duration::from_secs(1);
-/// A way that has got longer passes for a queue for about this long.
-const LONGER_WAY: Duration = Duration::from_secs(16);
 /// No node can talk a client into waiting for longer than four times this.
 const MAX_QUEUE: Duration = Duration::from_millis(400);
 
@@ -77,7 +75,7 @@ impl Pace {
     pub fn wait_after(self, earlier: usize, patience: Duration) -> Duration {
         match (earlier, self) {
             (0, _) | (1, Self::Write) => patience,
-            (1, Self::Instant) => (2 * patience).min(patience.max(NEAR_PATIENCE)),
+            (1, Self::Instant) => (2 * patience).min(patience.max(NEAR_PATIENCE)).min(kedge_core::knob_ms!("C2", 1000).max(patience.saturating_sub(kedge_core::knob_ms!("C", 40)) + kedge_core::knob_ms!("C2", 1000))),
             (1, _) => (2 * patience).min(self.patience().1),
             _ => (5 * patience).min(Duration::from_millis(1200)),
         }
@@ -105,6 +103,8 @@ pub(super) enum Health {
     Untried,
     /// Another node answered a request that this one had first.
     Slow,
+    /// It has refused a ping, and no derive. A node that has lost its majority still gives keys for a while.
+    InDoubt,
     Refusing,
     Leaving,
 }
@@ -168,7 +168,7 @@ pub(super) struct Link {
     pub called: Option<Instant>,
     /// As its node last asked.
     pub spacing: Duration,
-    /// The shortest recent wait for a pong or a derive.
+    /// The shortest wait for a pong or a derive.
     pub quickest: Duration,
     /// Set once it can't be used any more.
     pub broken: Option<Error>,
@@ -187,8 +187,6 @@ pub(super) struct Link {
     awaits_verdict: bool,
     /// How long it last said that requests wait for its CPU, and when.
     stated: Option<(Duration, Instant)>,
-    /// How much longer than the quickest its last answer took, and when.
-    felt: Option<(Duration, Instant)>,
     meters: [Meter; 3],
 }
 
@@ -237,7 +235,6 @@ impl Link {
             long_pause: None,
             awaits_verdict: false,
             stated: None,
-            felt: None,
             meters: Default::default(),
         }
     }
@@ -334,18 +331,21 @@ impl Link {
     /// Its node has room, and has dropped whatever it has not answered.
     pub fn called_back(&mut self, now: Instant) {
         (self.heard, self.unanswered) = (now, None);
-        (self.called, self.stated, self.felt) = (Some(now), None, None);
+        (self.called, self.stated) = (Some(now), None);
         (self.long_pause, self.awaits_verdict) = (None, false);
         self.pause = self.pause.and_then(|pause| pause.called_back(now));
         self.awaits_pong &= self.ping_left.is_none();
         self.stalled_until = now;
         (self.meters.iter_mut()).for_each(|it| (it.served, it.timing) = (Some(now), None));
-        self.end_refusal(now);
+        self.end_refusal(Pace::Read, now);
     }
 
-    pub fn end_refusal(&mut self, now: Instant) {
-        if self.health == Health::Refusing {
-            self.set_health(Health::Untried, now);
+    /// For an answer of this kind.
+    pub fn end_refusal(&mut self, pace: Pace, now: Instant) {
+        match (self.health, pace) {
+            (Health::InDoubt, Pace::Instant) => {}
+            (Health::InDoubt | Health::Refusing, _) => self.set_health(Health::Untried, now),
+            _ => {}
         }
     }
 
@@ -354,6 +354,10 @@ impl Link {
         let patience = self.prompt().saturating_add(self.queue_patience(now));
         !self.connection.is_resting()
             || self.health != Health::Refusing && self.unanswered_for(now) <= patience
+    }
+
+    pub fn has_refused(&self) -> bool {
+        matches!(self.health, Health::InDoubt | Health::Refusing)
     }
 
     /// Whether it is new or has called back, and has not been asked since.
@@ -382,7 +386,7 @@ impl Link {
         // Each client gives it its own weight, so that as a queue grows, a few at a time go abroad.
         let weight =
             QUEUE_WEIGHTS.0 + (QUEUE_WEIGHTS.1 - QUEUE_WEIGHTS.0) * f32::from(rank.1 as u8) / 255.0;
-        let queue = Some(self.queue(now)).filter(|&queue| queue >= BUSY);
+        let queue = Some(self.queue(now)).filter(|&queue| queue >= BUSY).map(|it| it.saturating_sub(kedge_core::knob_ms!("B", 25) + kedge_core::knob_ms!("B2", 75) * u32::from(rank.1 as u8) / 255));
         let rank = (
             rank.0
                 .saturating_add(queue.unwrap_or_default().mul_f32(weight)),
@@ -397,6 +401,7 @@ impl Link {
             self.health,
             self.outdated,
             pace == Pace::Lease && !self.is_owed_renewal,
+            pace == Pace::Lease && !self.connection.is_loading(),
             rank,
             self.member.is_none().then_some(self.connection.handshake),
         )
@@ -436,7 +441,7 @@ impl Link {
         if is_first {
             self.pinged = now;
         }
-        let is_free = is_first && self.answers(now) && self.health != Health::Refusing;
+        let is_free = is_first && self.answers(now) && !self.has_refused();
         if !is_free && credit.spend(Claim::LongShot, now).is_err() {
             // A datagram that it has left unanswered stands in for the ping.
             if is_first {
@@ -446,6 +451,7 @@ impl Link {
             return;
         }
         self.unanswered.get_or_insert(now);
+        kedge_core::count("ping");
         if is_first {
             self.meters[0].time(PING_ID, Duration::ZERO, now);
             self.send(PING_ID, epoch, Request::Ping);
@@ -462,8 +468,8 @@ impl Link {
         self.connection.send(&RequestFrame::new(id, epoch, request));
     }
 
-    /// Notes any reply, even one that nobody waits for any more. Returns its wait, if it is a timed derive's or ping's.
-    pub fn replied(&mut self, id: u64, served: bool, now: Instant) -> Option<Duration> {
+    /// Notes any reply, even one that nobody waits for any more.
+    pub fn replied(&mut self, id: u64, served: bool, now: Instant) {
         (self.heard, self.unanswered) = (now, None);
         if std::mem::take(&mut self.awaits_verdict) || !self.is_paused() {
             self.long_pause = None;
@@ -473,23 +479,12 @@ impl Link {
             let timed = meter.timing.take_if(|(timed, ..)| *timed == id);
             if let Some((_, sent, held)) = timed.filter(|_| served) {
                 meter.record(now - sent, held);
-                if index == Pace::Instant.meter() {
-                    self.quickest = self.quickest.min(now - sent);
-                    return Some(now - sent);
+                match index == Pace::Instant.meter() {
+                    true => self.quickest = self.quickest.min(now - sent),
+                    false => self.stalled_until = now,
                 }
-                self.stalled_until = now;
             }
         }
-        None
-    }
-
-    /// Takes a longer wait than the quickest for a queue. A node is slow to see one in its machine's network.
-    pub fn feel(&mut self, wait: Duration, now: Instant) {
-        let since = self.felt.map_or(Duration::ZERO, |(_, at)| now - at);
-        let queue = wait.saturating_sub(self.quickest).min(MAX_QUEUE);
-        self.quickest += queue.mul_f32(since.min(LOST).div_duration_f32(LONGER_WAY));
-        // On a stream, the wait may be behind the client's own requests.
-        self.felt = self.connection.is_resting().then_some((queue, now));
     }
 
     pub fn served(&mut self, pace: Pace, now: Instant) {
@@ -505,7 +500,7 @@ impl Link {
     }
 
     pub fn stated(&mut self, queue: Duration, now: Instant) {
-        let queue = queue.min(MAX_QUEUE).max(self.queue(now) / 4);
+        let queue = queue.min(MAX_QUEUE).max(self.queue(now).mul_f32(kedge_core::knob!("KEEPQ", 0.25)));
         self.stated = (queue >= Duration::from_millis(1)).then_some((queue, now));
     }
 
@@ -519,10 +514,9 @@ impl Link {
     }
 
     pub fn queue(&self, now: Instant) -> Duration {
-        let faded = |(queue, at): (Duration, Instant)| {
+        self.stated.map_or(Duration::ZERO, |(queue, at)| {
             queue.mul_f32((-(now - at).div_duration_f32(QUEUE_HALF_LIFE)).exp2())
-        };
-        (self.stated.map(faded).max(self.felt.map(faded))).unwrap_or_default()
+        })
     }
 
     /// The wait beyond which an answer is unusually late here.

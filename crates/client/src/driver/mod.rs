@@ -286,6 +286,13 @@ impl Driver {
         } else if self.next_call.is_some_and(|next| next <= now) {
             self.advance_due_calls(now);
         }
+        if self.pool.has_a_ride() && self.lease.is_held() && self.lease.renew_at(false).is_some_and(|at| at < now + kedge_core::knob_ms!("RIDE", 0)) && self.lease.trouble.is_none() {
+            self.lease.retry_now(now);
+            self.lease.begin_renewal(false, now);
+            let deadline = now + LEASE_LIFETIME;
+            self.start(Call::new(Operation::Lease, None, now, deadline), now);
+            self.renewal = self.last_id;
+        }
     }
 
     /// A scan, at most once a millisecond, is cheaper than a timer for each call.

@@ -176,7 +176,7 @@ impl Pool {
             // A spare is timed once, perhaps in a rush. Its neighbour is timed all the time.
             let neighbours = self.links.iter().filter(|it| it.region() == best.region());
             let nearest = neighbours.min_by_key(|it| it.quickest).unwrap_or(best);
-            most = most.min(nearest.prompt());
+            most = most.min(nearest.prompt()).max(self.least_patience(nearest).min(most));
             least = least.max(self.least_patience(nearest)).min(most);
         }
         let patience = match self.atlas.is_blank() && pace == Pace::Lease {
@@ -229,7 +229,7 @@ impl Pool {
         let link = &mut self.links[index];
         link.served(pace, now);
         // A ping would show it too, but that needs a probe, and waiting requests may take them all.
-        link.end_refusal(now);
+        link.end_refusal(pace, now);
         // A pong does not count: a node may give one, and then hang up on every request.
         self.search.served();
         match link.paused_until() {
@@ -319,12 +319,16 @@ impl Pool {
         self.upkeep_by(now);
     }
 
-    pub fn ponged(&mut self, index: usize, serves: bool, now: Instant) {
+    pub fn ponged(&mut self, index: usize, serves: bool, is_leased: bool, now: Instant) {
         let link = &mut self.links[index];
         link.awaits_pong = false;
         link.quickest = link.quickest.min(now - link.pinged);
         let was_serving = matches!(link.health, Health::Sound | Health::Slow);
         match serves {
+            false if is_leased && kedge_core::on!("DOUBT") => {
+                link.blame(Pace::Instant, Health::InDoubt, now);
+                link.blame(Pace::Read, Health::InDoubt, now);
+            }
             false => link.set_health(Health::Refusing, now),
             // A pong that was held up by the same pause proves nothing.
             true if link.health == Health::Slow && link.pinged < link.since => {}

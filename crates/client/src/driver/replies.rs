@@ -195,10 +195,7 @@ impl Driver {
         if !refused && !link.answers(now) {
             self.pool.credit.found(0);
         }
-        let wait = link.replied(id, !refused, now);
-        if let Some(wait) = wait.filter(|_| self.pool.credit.is_in_a_crowd()) {
-            link.feel(wait, now);
-        }
+        link.replied(id, !refused, now);
         if matches!(reply, Reply::Written(_)) {
             link.wrote = Some(now);
         }
@@ -227,7 +224,7 @@ impl Driver {
                     None => self.pool.directed(addresses),
                 };
             }
-            _ if id == PING_ID => return self.pool.ponged(index, reply == Reply::Pong, now),
+            _ if id == PING_ID => return self.pool.ponged(index, reply == Reply::Pong, self.lease.is_good(), now),
             _ => {}
         }
         let Some(call) = self.calls.get_mut(&id).filter(|call| call.awaits(link)) else {

@@ -14,6 +14,7 @@
 pub mod pacer;
 pub mod sieve;
 pub mod sounder;
+pub mod stalled;
 
 use std::{borrow::Cow, time::Duration};
 

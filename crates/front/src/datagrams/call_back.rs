@@ -4,8 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     format::Format,
-    frames::datagram::pacer::{self, Arrival, BETWEEN_PASSES, PULSE, TICK},
-    lease::LEASE_RENEWAL,
+    frames::datagram::pacer::{self, Arrival, BEARABLE, BETWEEN_PASSES, PULSE, TICK},
 };
 use kedge_service::turns;
 use parking_lot::Mutex;
@@ -19,8 +18,6 @@ use super::{
 
 /// A shorter pause makes nobody late, so no app needs to be spared it.
 const WORTH_A_SURVEY: Duration = Duration::from_millis(100);
-/// After so long a loss of the registry, each client has had its keys all along, and has time left to renew its lease.
-const BEARABLE: Duration = LEASE_RENEWAL.checked_div(2).unwrap().saturating_mul(3);
 
 pub(super) fn is_due_a_pause(remote: &Remote, arrival: Arrival) -> bool {
     arrival.is_late() && remote.client.format >= Format::V5

@@ -12,7 +12,6 @@ mod reader;
 mod sessions;
 mod socket;
 mod soundings;
-mod stalled;
 mod survey;
 
 use std::{
@@ -37,6 +36,7 @@ use kedge_core::{
             Sieve,
             spared::{Pace, Spared},
         },
+        stalled::Stalled,
     },
     frames::{self, Reply, ReplyFrame},
     ids::AppName,
@@ -56,7 +56,6 @@ use self::{
     sessions::{Remote, SHARDS},
     socket::{Batch, Route, Socket},
     soundings::Network,
-    stalled::Stalled,
 };
 use crate::{
     connections::{DERIVE_SUM_SECONDS, must_go},
@@ -341,7 +340,8 @@ async fn answer(
             return;
         }
         answers.stated_ms = remote.stated_ms;
-        answers.state_queue(arrival.waited);
+        let queue = (remote.place).queue(port.now(), arrival, &port.pacer.lock().sounder);
+        answers.state_queue(queue);
         remote.stated_ms = answers.stated_ms;
         remote.place.answered(port.now());
         (answers.out).extend(port.pause(&mut remote, arrival).unwrap_or_default());

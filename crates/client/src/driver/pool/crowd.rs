@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use kedge_core::timing::DERIVE_ON_TIME;
 use tokio::time::Instant;
 
 use super::Pool;
@@ -14,21 +15,25 @@ use crate::driver::{
 };
 
 /// Beyond a node's distance. A shorter wait is likelier a burst than a failure.
+#[allow(unused)]
 const LEAST_PATIENCE: Duration = Duration::from_millis(30);
 /// Three attempts of a read then still fit its time.
 const LEISURE: Duration = Duration::from_millis(600);
 /// The shortest queue at which it gathers requests, and for how many times that long.
+#[allow(unused)]
 const GATHERS: (Duration, u32) = (Duration::from_millis(15), 3);
 /// Less the node's distance. It leaves half of a derive's time for the queue.
+#[allow(unused)]
 const LONGEST_GATHERING: Duration = Duration::from_millis(130);
 /// Behind so deep a queue a derive is late anyway, and is held for up to this long, so that the queue drains.
+#[allow(unused)]
 const DEEP: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
 
 impl Pool {
     /// For a derive at this node.
     pub(super) fn least_patience(&self, link: &Link) -> Duration {
         match self.credit.is_in_a_crowd() {
-            true => LEAST_PATIENCE.saturating_add(link.quickest),
+            true => kedge_core::knob_ms!("C", 40).saturating_add(link.quickest),
             false => Duration::ZERO,
         }
     }
@@ -42,19 +47,50 @@ impl Pool {
             return self.gathered_at;
         }
         // A deep queue shows first as a derive that no node answers. One that a hedge has answered leaves its link slow.
-        let awaits_derive = link.health < Health::Slow && !link.awaits_pong;
+        let awaits_derive = !link.awaits_pong && link.unanswered().is_some_and(|it| self.is_deaf_since(it)) && link.health < Health::Slow;
         let overdue = link.unanswered_for(now).saturating_sub(link.quickest);
-        let (queue, most) = match awaits_derive && overdue >= DEEP.0 {
-            true => (overdue, DEEP.1),
+        let stated = link.queue(now);
+        let (queue, most) = match awaits_derive && overdue >= kedge_core::knob_ms!("DEEP", 200) {
+            _ if stated > kedge_core::knob_ms!("DQ", 150) => (stated, kedge_core::knob_ms!("DM", 1000)),
+            true => (overdue, kedge_core::knob_ms!("DM", 1000)),
             false => (
-                link.queue(now),
-                LONGEST_GATHERING.saturating_sub(link.quickest),
+                link.queue(now).max(self.last_queue(now).mul_f32(kedge_core::knob!("SHARE", 1))),
+                kedge_core::knob_ms!("G", 130).saturating_sub(link.quickest),
             ),
         };
-        if queue >= GATHERS.0 {
-            self.gathered_at = made + most.min(GATHERS.1 * queue);
+        if queue >= kedge_core::knob_ms!("G0", 4) {
+            kedge_core::count("hold");
+            self.gathered_at = made + most.min((queue - kedge_core::knob_ms!("G0", 4)).mul_f32(kedge_core::knob!("G1", 5)));
         }
         self.gathered_at
+    }
+
+    pub fn last_queue(&self, now: Instant) -> Duration {
+        let last = self.links.iter().max_by_key(|it| it.heard).filter(|_| self.credit.is_in_a_crowd());
+        if kedge_core::on!("MAXQ") {
+            let alike = self.links.iter().filter(|it| last.is_some_and(|last| last.region() == it.region()));
+            return alike.map(|it| it.queue(now)).max().unwrap_or_default();
+        }
+        last.map_or(Duration::ZERO, |it| it.queue(now))
+    }
+
+    /// The next moment after which some region that a derive has not been to could no longer answer it on time, and the
+    /// link there. The derive was `made` then, and its first answer is `overdue` from then on.
+    pub fn last_chance(&self, made: Instant, overdue: Instant, tried: &[LinkId], now: Instant) -> Option<(Instant, LinkId)> {
+        let is_tried = |link: &Link| tried.iter().filter_map(|&id| self.link(id)).any(|it| it.region() == link.region());
+        let is_ready = |link: &&Link| link.health <= Health::Slow && link.answers(now) && !link.is_paused() && !is_tried(link);
+        let chance = |link: &Link| {
+            let last = made + DERIVE_ON_TIME.checked_sub(link.quickest.saturating_add(link.queue(now)))?;
+            let at = overdue.max(last - kedge_core::knob_ms!("M", 35));
+            (at.max(now) + kedge_core::knob_ms!("M2", 5) < last).then_some((at, link.id))
+        };
+        let chances = self.links.iter().filter(is_ready).filter_map(chance);
+        chances.min().filter(|_| self.credit.is_in_a_crowd() && !self.is_paced(now) && kedge_core::knob!("LAST", 1) > 0.0)
+    }
+
+    /// Whether a renewal that is nearly due could leave in a datagram that is leaving anyway.
+    pub fn has_a_ride(&self) -> bool {
+        self.credit.is_in_a_crowd() && self.links.iter().any(|it| it.connection.is_loading()) && self.links.iter().all(|it| !it.is_owed_renewal)
     }
 
     /// A node has room.

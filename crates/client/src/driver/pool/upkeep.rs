@@ -85,7 +85,7 @@ impl Pool {
                 false => warm >= wanted.len().clamp(1, WARM_LINKS) && now - link.used > LINGER,
             };
             // A young link is pinged again, since a distance measured in a rush of dials is too long.
-            let unsure = !sound(link) || (!link.is_home() && now - link.opened < LINGER);
+            let unsure = !sound(link) || (!link.is_home() && now - link.opened < kedge_core::knob_ms!("YOUNG", 5000));
             let rests = link.connection.is_resting();
             let is_quiet = match rests {
                 true if is_paced => now - link.heard > FORGOTTEN / 2,
@@ -93,10 +93,10 @@ impl Pool {
                 false => now - link.pinged > KEEPALIVE / 2,
             };
             let is_kept = is_wanted(link) || is_refuge;
-            link.is_owed_renewal = rests && is_kept && now - link.heard > SILENCE;
+            link.is_owed_renewal = rests && is_kept && now - link.heard > kedge_core::knob_ms!("OWED", 3000);
             // A node past its capacity ignores some sessions, and new ones would cost it a handshake each.
             let allowed = match (rests, now - self.deaf_at) {
-                (true, unexcused) if unexcused <= SILENCE => FORGOTTEN,
+                (true, unexcused) if unexcused <= SILENCE || kedge_core::on!("KEEP") => FORGOTTEN,
                 (false, unexcused) if unexcused <= PROBATION => STALL,
                 _ => SILENCE,
             };
@@ -208,7 +208,7 @@ impl Pool {
         let sound = (self.links.iter()).filter(|it| it.health == Health::Sound && !it.outdated);
         let can_wait = self.credit.is_in_a_crowd() && sound.count() >= WARM_LINKS;
         let spread = match (
-            is_content && self.atlas.has_just_joined(node, now),
+            (is_content || can_wait && !self.is_busy(now)) && self.atlas.has_just_joined(node, now),
             is_stand_in || can_wait,
         ) {
             (true, _) => MOVE_SPREAD,
@@ -251,7 +251,7 @@ impl Pool {
         for link in self.links.iter_mut().filter(|link| link.broken.is_none()) {
             let node = link.connection.incarnation;
             let keeps_refusing =
-                link.health == Health::Refusing && now - link.since > 2 * PROBATION;
+                link.has_refused() && now - link.since > 2 * PROBATION;
             if keeps_refusing && !best.contains(&node) && !link.outdated {
                 self.atlas.pass_over(node, now);
                 link.retire();

@@ -14,7 +14,7 @@ use super::{
     sieve::{QUEUE, Sieve},
     sounder::Sounder,
 };
-use crate::frames::{self, Reply, ReplyFrame};
+use crate::{frames::{self, Reply, ReplyFrame}, lease::LEASE_RENEWAL};
 
 /// A client's three nodes then give it just the turns that keep its lease. Beyond that, only the sieve helps.
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(20);
@@ -24,6 +24,8 @@ pub const TICK: Duration = Duration::from_millis(10);
 pub const BETWEEN_PASSES: Duration = Duration::from_millis(100);
 /// How often a node looks whether it has been stopped, or out of service. A shorter outage has slowed no client down.
 pub const PULSE: Duration = Duration::from_millis(250);
+/// After so long a loss of the registry, each client has had its keys all along, and has time left to renew its lease.
+pub const BEARABLE: Duration = LEASE_RENEWAL.checked_div(2).unwrap().saturating_mul(3);
 /// A shorter pause would gather nothing.
 const LEAST_PAUSE: Duration = Duration::from_millis(10);
 /// No burst brings a pause of this length.
@@ -60,6 +62,7 @@ pub fn wait_frame(pause: Duration) -> Vec<u8> {
 #[derive(Default)]
 pub struct Pacer {
     pub sounder: Sounder,
+    sessions: usize,
     /// When a pause that began now would end.
     booked: Duration,
     /// When a datagram was last late.
@@ -85,12 +88,15 @@ pub struct Pacer {
 pub struct Place {
     told_at: Duration,
     waits_until: Duration,
+    /// The waits of its last two datagrams that were not in the queue together, and when the last was answered.
+    waits: ([Duration; 2], Duration),
 }
 
 /// How a datagram found its node.
 #[derive(Clone, Copy)]
 pub struct Arrival {
     pub waited: Duration,
+    own: Duration,
     aim: Duration,
     share: f32,
     was_stalled: bool,
@@ -101,6 +107,7 @@ impl Arrival {
     pub fn new(waited: Duration, network: Duration, sieve: &Sieve) -> Self {
         let (aim, share) = (sieve.aim(), sieve.share());
         Self {
+            own: waited,
             waited: waited.max(network.mul_f32(aim.div_duration_f32(QUEUE))),
             aim,
             share,
@@ -123,14 +130,20 @@ impl Pacer {
         } = arrival;
         let since = now.saturating_sub(std::mem::replace(&mut self.behind_at, now));
         let growth = waited.div_duration_f32(aim / 2).min(MOST_GROWTH);
+        let growth = growth.min(crate::knob!("NG", 4)).max(arrival.own.div_duration_f32(aim / 2).min(MOST_GROWTH));
         let added = since.min(aim).mul_f32(growth);
         self.booked = (self.booked.max(now) + added).min(now + LONGEST_PAUSE);
+        if let Some(rate) = self.sounder.capacity(now).filter(|_| crate::on!("CAP")) {
+            let round = Duration::from_secs_f32(self.sessions as f32 / rate);
+            self.booked = self.booked.min(now + round.mul_f32(crate::knob!("CAP", 0)));
+        }
         // Those that the sieve keeps out can't be told, so those that it lets in make room for them.
-        let pause = self.line(now).div_f32(share).min(LONGEST_PAUSE);
+        let pause = (self.line(now).div_f32(share) + self.sounder.standing().saturating_sub(QUEUE).mul_f32(crate::knob!("PG", 0))).min(LONGEST_PAUSE);
         Some(pause).filter(|pause| *pause >= LEAST_PAUSE)
     }
 
-    pub fn wants_sounding(&self, sessions: usize, now: Duration) -> bool {
+    pub fn wants_sounding(&mut self, sessions: usize, now: Duration) -> bool {
+        self.sessions = sessions;
         (self.sounder).is_due(sessions, now < self.behind_at + QUEUE, now)
     }
 
@@ -225,8 +238,18 @@ impl Pacer {
 }
 
 impl Place {
+    /// The queue to state in the answer to a datagram: only what *stands*. One long wait is likelier a hiccup that is over.
+    pub fn queue(&mut self, now: Duration, arrival: Arrival, sounder: &Sounder) -> Duration {
+        if crate::on!("RAW") { return arrival.waited.max(sounder.standing()); }
+        let ([_, last], answered) = self.waits;
+        if now >= answered + arrival.waited {
+            self.waits = ([last, arrival.waited], now);
+        }
+        self.waits.0[0].min(arrival.waited).max(sounder.standing())
+    }
+
     pub fn waits(self, now: Duration) -> bool {
-        self.waits_until > now + TICK
+        self.waits_until > now + crate::knob_ms!("NOCALL", 10)
     }
 
     /// The session was answered or called, and told this pause.

@@ -32,6 +32,7 @@ const LOST: Sign = Sign {
     jams: 0.25,
 };
 /// A delay that the last so many have all had is a queue that *stands*. That is the quickest sign, and the least sure.
+#[allow(unused)]
 const STANDING_AMONG: usize = 3;
 /// So it only keeps clients from hedging, and in a jam also stops calls.
 const MOST_STANDING: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(16));
@@ -57,6 +58,8 @@ pub struct Sounder {
     /// The worse sign, as a multiple of its aim.
     pressure: f32,
     standing: Duration,
+    mean: Duration,
+    floors: (Duration, [Duration; 2]),
     jam: Option<Jam>,
 }
 
@@ -92,6 +95,8 @@ struct Jam {
     count: (usize, Duration),
     /// The most in a second, since that break.
     most: f32,
+    best: f32,
+    is_sure: bool,
     /// Whether the last count was far below that.
     has_fallen: bool,
     /// Until when, and up to what share lost.
@@ -103,7 +108,7 @@ impl Sounder {
     pub fn note(&mut self, datagrams: usize, horizon: Duration) {
         self.unsounded += datagrams;
         self.jam.iter_mut().for_each(|it| it.count.0 += datagrams);
-        if horizon >= self.judged_at + JUDGED_EVERY {
+        if horizon >= self.judged_at + JUDGED_EVERY.min(crate::knob_ms!("JUDGE", 20)) {
             self.judge(horizon);
         }
     }
@@ -116,6 +121,7 @@ impl Sounder {
             // A jam's start and its end must be seen soon, so time makes up for datagrams.
             true => self.unsounded + periods / 2 >= APART.1 / 2,
             false if is_behind => self.unsounded >= 4 * APART.1,
+            false if crate::on!("QUICK") && self.standing >= crate::knob_ms!("QUICK", 0) => self.unsounded >= APART.1 / 2,
             false => self.unsounded >= APART.1,
         };
         is_wanted && periods > 0 && (sessions >= CROWD || self.jam.is_some())
@@ -123,7 +129,7 @@ impl Sounder {
 
     /// A way that was first timed in a queue would hide that queue.
     pub fn can_use(&self, way: Way) -> bool {
-        way.shortest.is_some() || self.wait() < QUEUE / 2
+        way.shortest.is_some() || self.wait() < QUEUE / 2 && self.standing < QUEUE / 2
     }
 
     /// The session's token is leaving. `app` is any number that tells its app from others.
@@ -167,18 +173,47 @@ impl Sounder {
         }
     }
 
+    pub fn standing(&self) -> Duration {
+        self.standing.saturating_sub(self.floors.1[0].min(self.floors.1[1])).max(self.mean)
+    }
+
+    pub(super) fn capacity(&self, now: Duration) -> Option<f32> {
+        let jam = self.jam.as_ref()?;
+        Some(jam.best.max(jam.count.0 as f32 / now.saturating_sub(jam.count.1).max(QUEUE).as_secs_f32()).max(1.0)).filter(|_| jam.best > 0.0 || now > jam.count.1 + 3 * QUEUE)
+    }
+
     pub(super) fn is_jammed(&self) -> bool {
-        matches!(self.jam, Some(Jam { excuse: None, .. }))
+        matches!(self.jam, Some(Jam { excuse: None, is_sure: true, .. })) && !crate::on!("NOJAM")
     }
 
     fn judge(&mut self, now: Duration) {
-        self.judged_at = now;
+        let passed = now - std::mem::replace(&mut self.judged_at, now);
+        let kept = (-passed.div_duration_f32(crate::knob_ms!("TAU", 1500))).exp();
+        let present = self.standing.saturating_sub(self.floors.1[0].min(self.floors.1[1]));
+        self.mean = self.mean.mul_f32(kept) + present.min(crate::knob_ms!("CLIP", 80)).mul_f32(1.0 - kept);
         let kept_for = self.jam.as_ref().map_or(KEPT_FOR.0, |_| KEPT_FOR.1);
         self.soundings.retain(|it| now < it.due + kept_for);
         let (late, lost) = (self.share(&LATE, now), self.share(&LOST, now));
         self.pressure = (late / LATE.aim).max(lost / LOST.aim);
-        let delays = (self.soundings.iter()).filter_map(|it| Some(it.back?.saturating_sub(it.due)));
-        self.standing = delays.take(STANDING_AMONG).min().unwrap_or_default();
+        let delays = (self.soundings.iter()).filter_map(|it| Some((it.back?.saturating_sub(it.due), it.app)));
+        let first = delays.clone().next().map(|it| it.1);
+        let alike = delays.clone().take_while(|it| Some(it.1) == first).count();
+        let among = crate::knob!("N", 4) as usize;
+        let among = if alike >= 4 * among { among } else { among.max(alike + 1) };
+        let mut delays = Vec::from_iter(delays.take(among).map(|it| it.0));
+        delays.sort_unstable();
+        self.standing = delays.get(crate::knob!("NTH", 1) as usize).copied().unwrap_or_default();
+        let last_back = self.soundings.iter().filter(|it| it.back.is_some()).map(|it| it.due).max();
+        let mut missing = Vec::from_iter(self.soundings.iter().map(|it| it.due).filter(|&it| Some(it) > last_back));
+        missing.sort_unstable();
+        if let Some(due) = missing.get(crate::knob!("MISS", 2) as usize) {
+            self.standing = self.standing.max(now.saturating_sub(*due));
+        }
+        let (since, [_, newer]) = &mut self.floors;
+        *newer = self.standing.min(*newer);
+        if now >= *since + crate::knob_ms!("FLOOR", 10000) {
+            self.floors = (now, [*newer, self.standing]);
+        }
         if self.soundings.len() >= LATE.among && (late >= LATE.jams || lost >= LOST.jams) {
             self.jam.get_or_insert(Jam::new(now));
         }
@@ -220,6 +255,8 @@ impl Jam {
             stood: (now, now),
             count: (0, now),
             most: 0.0,
+            best: 0.0,
+            is_sure: false,
             has_fallen: false,
             excuse: None,
         }
@@ -227,6 +264,7 @@ impl Jam {
 
     fn stands(&mut self, lost: f32, now: Duration) {
         self.stood.1 = now;
+        self.is_sure |= now >= self.stood.0 + crate::knob_ms!("GRACE", 2500);
         (self.excuse).take_if(|(until, most_lost)| now >= *until || lost > *most_lost);
         let (count, since) = self.count;
         if now < since + COUNTED_OVER {
@@ -237,6 +275,7 @@ impl Jam {
             now - self.stood.0,
         );
         (self.count, self.most) = ((0, now), self.most.max(rate));
+        self.best = self.best.max(rate);
         let has_fallen = rate < FALL * self.most && (lost < DISPLACED.0 || stood > DISPLACED.1);
         // One count may be that of a queue's last moments.
         if std::mem::replace(&mut self.has_fallen, has_fallen) && has_fallen {
@@ -247,6 +286,8 @@ impl Jam {
     fn eases(&mut self, now: Duration) {
         *self = Self {
             stood: (now, self.stood.1),
+            best: self.best,
+            is_sure: self.is_sure,
             ..Self::new(now)
         };
     }

@@ -31,6 +31,7 @@ impl Node {
                     room = 1;
                 } else if self.owes(&remote) && !self.is_dead.load(Relaxed) {
                     room = room.saturating_sub(1);
+                    kedge_core::count("n call");
                     (remote.place.lock().unwrap().get_or_insert_default())
                         .told(self.born.elapsed(), Duration::ZERO);
                     self.work(super::FRAME).await;
@@ -52,10 +53,14 @@ impl Node {
         let mut is_up = self.registry.is_up.subscribe();
         while is_up.changed().await.is_ok() {
             self.registry.until_up().await;
-            let sessions = self.sessions.lock().unwrap().len();
-            (self.pacer.lock().unwrap()).serves_again(sessions, self.born.elapsed());
-            self.owes_calls.notify_one();
+            self.serves_again();
         }
+    }
+
+    pub(super) fn serves_again(&self) {
+        let sessions = self.sessions.lock().unwrap().len();
+        (self.pacer.lock().unwrap()).serves_again(sessions, self.born.elapsed());
+        self.owes_calls.notify_one();
     }
 
     pub(super) async fn call_back_after_stalls(self: Arc<Self>) {
@@ -68,6 +73,15 @@ impl Node {
                 self.owes_calls.notify_one();
             }
         }
+    }
+
+    pub fn standing(&self) -> Duration {
+        self.pacer.lock().unwrap().sounder.standing()
+    }
+
+    /// How long a pause would be now.
+    pub fn line(&self) -> Duration {
+        self.pacer.lock().unwrap().line(self.born.elapsed())
     }
 
     fn owes(&self, remote: &Remote) -> bool {

@@ -16,6 +16,7 @@ pub struct Tunnel {
     /// Added each way, whatever the load.
     pub delay: Duration,
     free_at: Instant,
+    counts: (u32, Duration),
 }
 
 impl Tunnel {
@@ -25,7 +26,22 @@ impl Tunnel {
             depth,
             delay: Duration::ZERO,
             free_at: Instant::now(),
+            counts: Default::default(),
         }
+    }
+
+    /// As when its machine's host lends the cores to others.
+    pub fn stop(&mut self, span: Duration) {
+        self.free_at = self.free_at.max(Instant::now()) + span;
+    }
+
+    pub fn queue(&self) -> Duration {
+        self.free_at.saturating_duration_since(Instant::now())
+    }
+
+    /// The packets since the last call, and their longest wait.
+    pub fn take_counts(&mut self) -> (u32, Duration) {
+        std::mem::take(&mut self.counts)
     }
 
     /// When they will have passed, unless they are lost.
@@ -33,6 +49,7 @@ impl Tunnel {
         let now = Instant::now();
         (self.free_at < now + self.depth).then(|| {
             self.free_at = self.free_at.max(now) + self.each_packet * packets;
+            self.counts = (self.counts.0 + packets, self.counts.1.max(self.free_at - now));
             self.free_at + self.delay
         })
     }

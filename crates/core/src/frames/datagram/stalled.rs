@@ -8,6 +8,7 @@ use std::time::Duration;
 /// More than a round of the registry takes.
 const LONG: Duration = Duration::from_millis(250);
 /// The gaps between requests shrink to this part.
+#[allow(unused)]
 const GAPS: (u32, u32) = (3, 4);
 
 /// Times are on any one clock.
@@ -24,7 +25,7 @@ impl Stalled {
 
     /// For an answer that is ready now, after a [long](Self::is_long) wait.
     pub fn delay(&mut self, came: Duration, now: Duration) -> Duration {
-        let place = came * GAPS.0 / GAPS.1;
+        let place = came * crate::knob!("GAP", 75) as u32 / 100;
         self.origin = self.origin.max(now.saturating_sub(place));
         (self.origin + place).saturating_sub(now)
     }
