@@ -48,6 +48,7 @@ A model that wrote none of them read about thirty changed checks, and found no c
 | The lives of rights hold a list's token to no plan, and let a connection have any app that a login could name | Allow only its last app |
 | Heirs from format 6 no longer outlast a raise if every server forgot them, and the simulator gives each heir a receipt at once. The product promises less there than 0.6.0 | Keep the raise as a known issue |
 | Not read: two scenes in `dropping` let the oracle forget carried blocks, and let revoked nodes answer each other | |
+| Not read: a second region's return with witnesses must take under 2 s only in an expected failure, and under 3 s otherwise. One order took 2.0 s after 3e551968 and 122f874b, where the slowest had taken 1.85. Which of them did it is not traced | Shorten the cold start |
 | Not read: two new tests of a crowd had their bounds set after their results, at 28 and 14 late | |
 
 ## The machine was the limit again
