@@ -3,7 +3,7 @@
 ## Problem
 Recovery's new rules were first checked by a stand-alone model that had only writes and `admin set`s. It left out revocations and the keys to the nodes' disks,
 although several of 0.4.0's recovery bugs came from those two. A model that did not write the product's rules wrote it again in `testing/models`, and added both.
-[The manual](../docs/evidence/models.md) lists its rules and sizes.
+[The manual](evidence/models.md) lists its rules and sizes.
 
 ## Design
 - **A disk is a view, some writes, and the keys that they are stored under.** A node takes a view's keys at once, and its writes only if the cluster serves. So a disk can show admins whose data it never got.

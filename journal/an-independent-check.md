@@ -193,7 +193,7 @@ Each proxy needs a third of a core, and gets only the share of one thread among 
 The second run also freed half a core for the servers, so it does not show that they had enough in the first.
 
 ### The soak
-[The hour](../docs/evidence/promises.md#an-hour-of-faults) had 22,787 late requests. Each is put down to the fault that was on, or had ended up to 5 s before.
+[The hour](evidence/an-hour-of-faults.md) had 22,787 late requests. Each is put down to the fault that was on, or had ended up to 5 s before.
 Release 0.1.0 had 99.86% on time with this seed, and 99.79% with another, on eight cores. These six were 74% busy on average. *Sent late* counts those that the load itself sent over 50 ms behind its schedule.
 
 | Fault | Late | Of the library | Sent late | Cause |
@@ -220,7 +220,7 @@ And a script that caused 17 faults with no copy of the trails between them lost 
 ### Members that change between the copy and the disaster
 The random disasters give no orders about nodes, so no old disk ever called a running node revoked. A mend for just that case had passed its tests in the registry and the simulator.
 On real processes its first run lost the restored node's writes: the old registry told the node at its boot that it was revoked, the node never asked again, and `recover` went on without it.
-[8e3e1240](bugs/old-disks-silenced-a-restored-node.md) mended that, and 15 such disasters then passed. If only that node remembers its restoration, old values are served, which is now a [known issue](../docs/known-issues.md).
+[8e3e1240](bugs/old-disks-silenced-a-restored-node.md) mended that, and 15 such disasters then passed. If only that node remembers its restoration, old values are served, which is now a [known issue](../docs/reference/known-issues.md).
 A lone node with the newest writes was heard rightly if it had been added, dropped or removed since the copy, in six runs of six.
 
 ### Left open

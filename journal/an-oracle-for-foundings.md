@@ -5,7 +5,7 @@ Twelve of 0.4.0's known wrong answers came from rollbacks and `recover`, yet [it
 and the runs never made the rest. The admins had right clocks and no profile, former admins never ordered a recovery, no order was late, and nodes that a loss gave up were nearly always back before the next one.
 
 A model that wrote none of the new recovery extended both, from the list of what must hold. A *founding* is a recovery with `--accept-loss`, and a *stranger* is a node that one gave up.
-[The manual](../docs/evidence/simulator.md#rounds-of-rollbacks) lists the checks and the two excuses.
+[The manual](evidence/simulator.md#rounds-of-rollbacks) lists the checks and the two excuses.
 
 ## Design
 | Question | Options | Choice |

@@ -7,7 +7,7 @@ And admins had to choose between restarts that wait for every member, and the st
 No rule inside the cluster ends either: [the servers see the same](bugs/limits-of-trust.md) after a power cut and after every disk has gone back. CCF and Signal's SVR2 avoid it by never resuming from disk. ROTE and Nimble ask other machines which state is the latest.
 Key nodes' disks are only a cache of what the registry anchors, so it is enough to guard the end of the registry's log.
 
-[The manual](../docs/witnesses.md#how-it-works) has the five rules. This entry has the choices.
+[The manual](evidence/mechanisms-from-the-guides.md#witnesses-how-it-works) has the five rules. This entry has the choices.
 
 ## Where a restart is checked
 The first design put it in the cold start: the coordinator sends its group's number and its best log's rank, and the witness compares and stores them in one step.
@@ -101,7 +101,7 @@ The witnesses' round trip runs beside the commit's. One that is farther away tha
 
 ## The model
 `witnesses` in `testing/models` has three witnesses and a fourth that replaces one, claims that reach each separately, clones, plain recoveries, accepted losses with held orders, `--keep`, and a change of admins.
-The registry's disks are one log there, so it has no terms, and the first two points above rest on unit tests. [Its cases and rules](../docs/evidence/models.md) are listed with the others'. A case with both a replacement and a change of admins did not end in 500 s.
+The registry's disks are one log there, so it has no terms, and the first two points above rest on unit tests. [Its cases and rules](evidence/models.md) are listed with the others'. A case with both a replacement and a change of admins did not end in 500 s.
 
 ## What is left
 - 20,000 disasters, a tester, a power cut of 60 nodes, and a write's cost between real regions and under load.

@@ -76,3 +76,9 @@ HAProxy's test had failed once before with no known cause. This time a node that
 | 43789dbb, a fresh clone | 984 s | Passed |
 | 352840a4, warm; a fresh clone | 881 s; 970 s | Passed |
 | b9609f17, beside some builds | 1,009 s: 93 to build, 357 for the computed tests and mutations, 557 for real time | Two rule tests failed rightly. `an_earlier_releases_audit_cursor…` found a node of 0.6.0 unclosed at a load of 130, and then passed 6 times of 6 |
+| 258fb042, warm; a fresh clone | 734 s; 947 s | Passed |
+| 4f9bb543, on 26 cores at a load of up to 150 | Stopped after 30 min | [A revocation's test](bugs/a-test-forgot-the-old-lease.md) was wrong. The other 1,242 that had run in real time passed |
+| 2e029638, warm, beside some builds | 919 s: 102 to build, 293 for the computed tests and mutations, 521 for real time | Passed |
+| f73d9b6e, already built | 697 s | [An upgrade test](bugs/a-test-took-killed-nodes-for-stopped.md) was wrong |
+
+**The 12 minutes are missed:** a fresh clone takes about 16.

@@ -31,7 +31,7 @@ A dropped node may never hear of its drop. Its disk then shows a view in which i
 - I expected the time to go into mending the relay tree. With marked slots kept out of it, writes resume 0.3 s after the marks in most simulated runs.
 
 ## What it left: the clients
-On real processes writes met their targets ([the figures](../docs/membership.md#how-long-it-takes)), and no promise broke. But 4 to 7% of the library's derives got no answer in 2 s, and some were late until the nodes came back, 10 s on. The simulator had shown only that every survivor derives.
+On real processes writes met their targets ([the figures](evidence/mechanisms-from-the-guides.md#membership-how-long-it-takes)), and no promise broke. But 4 to 7% of the library's derives got no answer in 2 s, and some were late until the nodes came back, 10 s on. The simulator had shown only that every survivor derives.
 
 By the code, the cause is in the library; I did not trace a client. A quiet client has three sessions, and a third of the clients lose all three. A dead node's session looks like a stalled one's, so the client dials slowly, from a roster that is 70% dead. The next roster would come only through a node.
 The beacon knows at once, but is asked only after the lease has lapsed. The plan is to ask one replica about the client's own nodes after 0.9 s and 2.5 s without any answer, and to follow its directions only if they are no longer members. A stall would then cost two datagrams a client, and no handshake. It was built later.

@@ -25,7 +25,7 @@ Each core came with 4 GiB. Round trips were 65 ms from us-east to us-west, 80 ms
 the tunnels' [own delay](#without-faults). The MTU was 60,000 bytes, and an fsync took under a millisecond. Mutual TLS, authorization,
 metrics and the audit trail were on.
 
-The runs follow [the lab's steps for other machines](../docs/evidence/lab.md#a-cluster-that-you-run-yourself). Clients use the library, and a wait runs from the
+The runs follow [the lab's steps for other machines](evidence/lab.md#a-cluster-that-you-run-yourself). Clients use the library, and a wait runs from the
 scheduled send. `kedge-lab check` judged the answers, allowing 25 ms of clock error. A partition cuts off servers only, and
 took up to 1.5 s to reach or leave every machine. A *new* client is one that has not yet had its first answer, so it has no lease.
 Bytes and memory come from each server's metrics and `/proc`, read once a second.
@@ -149,7 +149,7 @@ From an earlier build.
 From an earlier build. `sync-cost.toml`: 1,000 writes of 1,000 bytes a second, then none, while one cluster grows. Bytes are those to and from
 other servers, without TLS's and TCP's headers. The busiest node in a write is the sequencer.
 
-![Bytes against node count](../docs/evidence/scale/cost.svg)
+![Bytes against node count](evidence/scale/cost.svg)
 
 | Key nodes | 20 | 60 | 200 |
 |---|---|---|---|

@@ -4,7 +4,7 @@ What the manual of 0.4.0 gave, with its comparisons to earlier releases. [Perfor
 
 ## Targets
 
-Ratios of the medians below, at commit fc44db4. A stamped derive sends [`Kedge-Time`](../docs/api.md#keys), and a plain one does not. The *bare server* is a [minimal TLS server](#method) that derives keys with no checks.
+Ratios of the medians below, at commit fc44db4. A stamped derive sends [`Kedge-Time`](../docs/reference/api.md#keys), and a plain one does not. The *bare server* is a [minimal TLS server](#method) that derives keys with no checks.
 
 | Work | Target | Measured | |
 |---|---|---|---|

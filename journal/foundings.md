@@ -14,7 +14,7 @@ Twelve of the 19 known ways to a wrong answer in 0.4.0 came from rollbacks and `
 [Three fixes](bugs/given-up-admins-can-recover.md) had been undone, each for making the mirrored case worse.
 
 ## Design
-[Histories](../docs/histories.md) has the rules. A model wrote them, with a small state model and a prototype, before this work. In short, each `--accept-loss` gets a number and lists whom it heard;
+[Histories](../docs/internals/rollbacks.md) has the rules. A model wrote them, with a small state model and a prototype, before this work. In short, each `--accept-loss` gets a number and lists whom it heard;
 a node that it gave up unseen has no say; a recovery keeps the history that lacks nothing, or the one that the admins name; and an `admin set` names its founding.
 
 The last rule resembles the fixes that were undone. The difference is the way out: if a former admin's founding outranks the true cluster, the true admins stop its nodes and found again. No state that counts is ever overruled by admins whom it does not obey.

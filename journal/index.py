@@ -66,7 +66,7 @@ def page(area: str, entries: list[Entry]) -> str:
 def mistakes(entries: list[Entry]) -> list[str]:
     files = {
         str(it.relative_to(HERE))
-        for folder in (HERE, HERE / "bugs")
+        for folder in (HERE, HERE / "bugs", HERE / "evidence")
         for it in folder.glob("*.md")
     } - {"README.md"}
     listed = [it.file for it in entries]

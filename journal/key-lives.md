@@ -1,6 +1,6 @@
 # Keys' lives, and transit beside Vault
 
-A model that wrote none of the fixes to keys wrote [both checks](../docs/evidence/key-lives.md) from the manual. For a fix of its own it later saw the lines where transit calls the client.
+A model that wrote none of the fixes to keys wrote [both checks](evidence/key-lives.md) from the manual. For a fix of its own it later saw the lines where transit calls the client.
 
 | Executable | Lives | Transit |
 |---|---|---|

@@ -21,7 +21,7 @@ At Harborline's 60 nodes a request cost the servers over 200 µs, against 50 on 
 | The same in one region, µs a request | 50.5, 54.7, 53.7 | 59.3, 61.8, 62.3 | **1.15** |
 
 The changes here should not act on the last row, and its cause was not found. With half the clients, two pairs side by side gave 1.07 and 1.13, at about the same numbers of wake-ups, messages and syncs.
-Both the client threads and the replicas' were dearer, so it is no one path. But two builds that should cost the same differed by 12% in that rig too, and one pair of profiles showed nothing. In one more pair, 352840a4, which has none of these changes, already cost 1.19. Bisect from there back, on an idle machine.
+Both the client threads and the replicas' were dearer, so it is no one path. But two builds that should cost the same differed by 12% in that rig too, and one pair of profiles showed nothing. In one more pair, 352840a4, which has none of these changes, already cost 1.19. [Later profiles](the-rig-at-0.7.0.md#a-requests-cost) found next to no difference.
 
 A third of the reads are Europe's, so the median is the Americans' third quartile: 65 ms, 3.4 of the beat, and about 4.5 in the lab's proxies and the servers. A beat at every glance would give 71.5, for twice the rounds.
 

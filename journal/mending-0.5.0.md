@@ -1,6 +1,6 @@
 # Mending 0.5.0: what the fixes broke, what they cost, and what is open
 
-Models that tested 0.5.0 left 103 cases. Each bug that has been fixed has its file in `bugs/`, and each open one is a [known issue](../docs/known-issues.md). This page has what belongs to no one bug.
+Models that tested 0.5.0 left 103 cases. Each bug that has been fixed has its file in `bugs/`, and each open one is a [known issue](../docs/reference/known-issues.md). This page has what belongs to no one bug.
 
 At 248eb345, on a development build, 97 of the cases pass. `revoked-client-at-frozen-node` and `used-certificate-ends` fail. The fix for `migration-shuts-out-a-replica` was undone afterwards, which leaves 96. The fixes stop the set-up of four, which pass as adapted: [two for the roll call](#the-roll-call-and-the-cases), and [two others](#two-adapted-cases).
 `half-imported-key-is-used` passes without reaching its trigger, so `a_half_imported_key_neither_signs_nor_calls_a_signature_false` stands for it.
@@ -145,7 +145,7 @@ A tester of the tools found three bugs, and one of the clients two. All five are
 | 5,000 lives of secrets from 800,000, likewise | Six differ, and are not traced: 801325, 801336, 801834, 803283, 804317 and 804428 |
 
 ## What to take first
-1. The failures above, and the two of [the independent check](../docs/evidence/independent-check.md). In its disaster 64, lost writes returned after every disk went back. That may be the judge's mistake: `_settle` sets `self.end` before `_read`.
+1. The failures above, and the two of [the independent check](evidence/independent-check.md). In its disaster 64, lost writes returned after every disk went back. That may be the judge's mistake: `_settle` sets `self.end` before `_read`.
 2. Wrong answers and losses that have had no real attempt: seed 612997, `a_stored_write_is_dropped…`, `a_node_that_is_turned_away…`, and the late write through an agent of 0.5.0. For the last, a client's hello states its format, so nodes could mark its writes.
 3. Real faults on the fourth batch. If all members read their disks late and hold a stored write, there may be no sequencer. A node that needs a peer's second proof may refuse more often in a partial cut.
 4. The known issues without a test, and promises 171, 179, 182, 195 and 230, which have no row in the evidence.

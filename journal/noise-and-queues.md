@@ -59,7 +59,7 @@ Holding its answer for the next derive's would save another 4% by arithmetic, fo
 I first blamed the pauses for the tipping. Without them it tipped too, and only came back sooner.
 
 ## What is left
-- **The end of a long stall.** On real processes, `deaf-leader.toml` had 1,919 late in one run, and 997 before these changes. That stall lasted over 2 s, so about 350 reads were late whatever clients do.
+- **The end of a long stall.** ([That stall is now shorter](bugs/a-deaf-leader-kept-its-followers.md).) On real processes, `deaf-leader.toml` had 1,919 late in one run, and 997 before these changes. That stall lasted over 2 s, so about 350 reads were late whatever clients do.
   Held answers then leave at 3,000 a second in each region, which fills four fifths of the network, and hedges do the rest. The simulated stall has fewer held answers, and does not show it. Untried: let held renewals leave after the reads, and slow both while a queue stands.
 - **A refuge at its capacity that stops for 300 ms** makes some hundreds late, since its clients and its neighbours have no room. A queue shows only near the limit, so no rule that follows queues can leave slack.
 - **A deep queue** still takes 7 s to drain. Its first second fills it.

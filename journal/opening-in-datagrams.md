@@ -6,7 +6,7 @@
 A client made three TLS handshakes over TCP, and then left them for [datagrams](datagrams.md). After two regions return, about four fifths of their packets are TCP for ten seconds.
 TCP repeats its SYNs whatever a node asks, no pause reaches a client that is still dialling, and much of the library only rations dials. A session's first answer takes three round trips.
 
-The aim was an opening with its first answer after one, and with every property in [the manual's table](../docs/datagrams.md#the-protocol).
+The aim was an opening with its first answer after one, and with every property in [the manual's table](../docs/internals/datagrams.md#the-protocol).
 
 ## The candidates
 | Design | What its specification or source says | Verdict |
@@ -105,7 +105,7 @@ A model that had not written the carrier read it against RFC 8446 and rustls 0.2
 
 ## The model
 `testing/models/src/opening.rs` has the node's places, tokens and credit, and a forger who repeats anything, sends from any address and has a certificate. It takes TLS as sound, so it says nothing of secrecy.
-It has no login and no taps, a leave is a finish that fails, and a flight is one message. It is safe in 17 million states, and has a counterexample without each of its [eleven rules](../docs/evidence/models.md#what-each-rule-prevents).
+It has no login and no taps, a leave is a finish that fails, and a flight is one message. It is safe in 17 million states, and has a counterexample without each of its [eleven rules](evidence/models.md#what-each-rule-prevents).
 
 ## What a newcomer costs
 `kedge-lab bench --arrivals 500 --seconds 6`, on an idle machine, in turn with 0.6.0. Both make 2.3 handshakes a client there.

@@ -1,6 +1,6 @@
 # Progress while faults last
 
-Every other run of the simulator undoes its faults before it asks for progress, so it can't see an outage that lasts as long as an ordinary fault. [This one](../docs/evidence/simulator.md#faults-that-last) mends only a set of servers that the manual calls enough. The idea is TigerBeetle's.
+Every other run of the simulator undoes its faults before it asks for progress, so it can't see an outage that lasts as long as an ordinary fault. [This one](evidence/simulator.md#faults-that-last) mends only a set of servers that the manual calls enough. The idea is TigerBeetle's.
 A model that wrote none of the fixes for outages wrote it from the manual. It had read their reports.
 
 ## On 0.5.0

@@ -1,7 +1,7 @@
 # Resumed TLS, which lost
 
 ## Problem
-An idle library client held three files and 43 KB at its nodes. The rival of [datagrams](../docs/datagrams.md) was to keep TLS, close the spares, and make
+An idle library client held three files and 43 KB at its nodes. The rival of [datagrams](../docs/internals/datagrams.md) was to keep TLS, close the spares, and make
 a fail-over cheap with a ticket. It is in 4b1bd17, and 16d9b53 takes it out.
 
 ## Design

@@ -1,6 +1,6 @@
 # Rights' lives
 
-A model that wrote none of the fixes to rights wrote [this check](../docs/evidence/rights-lives.md). Its rules come from the manual. It had read the registry's planning code, for the words by which a plan names things.
+A model that wrote none of the fixes to rights wrote [this check](evidence/rights-lives.md). Its rules come from the manual. It had read the registry's planning code, for the words by which a plan names things.
 
 ## On 0.5.0
 Of seeds 0 to 39, 15 differ. A sequence ends at its first difference.

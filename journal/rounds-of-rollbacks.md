@@ -7,7 +7,7 @@ with no node's disk. `recover` followed within 4 s, so no second history grew. A
 
 ## Design
 A model that did not write [the new recovery](name-the-registrys-histories.md) wrote a generator and an oracle from the promises and the proved limits.
-[The manual](../docs/evidence/simulator.md#rounds-of-rollbacks) lists what they do.
+[The manual](evidence/simulator.md#rounds-of-rollbacks) lists what they do.
 
 - **The oracle asks who could know,** and not what the code decides. Each node's memory is the applied block that its disk opens to, and the orders that it has served
   with for a second. It travels with the copies of its disk. A fact may be missing only if no such witness was heard, and a majority of the registry was harmed.

@@ -6,7 +6,7 @@ promise. Every request counts in every figure. [The journal](measuring-the-shock
 
 ## Method
 
-Each figure is from one run of [`kedge-lab play`](../docs/evidence/lab.md#on-many-machines), on the commit that its section names. The load is Harborline's unless a row says otherwise:
+Each figure is from one run of [`kedge-lab play`](evidence/lab.md#on-many-machines), on the commit that its section names. The load is Harborline's unless a row says otherwise:
 120,000 derives, 12,000 reads and 1,000 writes a second through the library. A derive is on time within 250 ms, and anything else within 2 s, from its scheduled send.
 
 | Machines | Cores each | What they ran |
@@ -64,7 +64,7 @@ Commit d93a24d, with 5 million secrets. The first table is `shocks/catching-up.t
 | A region is lost, and 25 s later one more replica restarts | Writes pause 1.33 s and 0.08 s. 58 derives and 15 writes were late. No admin acts | 3 s | Met |
 | Every seed is replaced (commit 7f6f997, a run of its own with 250,000 secrets) | New clients connect, and none of 5 million requests is late | They connect | Met |
 
-The first run was 98.93% on time, and the second 95.04%. Of the second's 2,970,397 late requests, 238,299 were [avoidable](../docs/evidence/lab.md#the-report), and 192,209 of those were derives
+The first run was 98.93% on time, and the second 95.04%. Of the second's 2,970,397 late requests, 238,299 were [avoidable](evidence/lab.md#the-report), and 192,209 of those were derives
 around the registry's outage: 105,073 in its first 8 s, which a lease could in principle cover, and the rest after its end.
 
 ## One app against the others

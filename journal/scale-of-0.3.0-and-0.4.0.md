@@ -4,7 +4,7 @@ These runs were not repeated with [today's](../docs/evidence/scale.md). [Earlier
 
 ## Method
 
-Each figure is from one run of [`kedge-lab play`](../docs/evidence/lab.md#on-many-machines), on commit 44e0c8a unless another is named. Unless a row says otherwise, the load is that of *Harborline*, the lab's standard workload:
+Each figure is from one run of [`kedge-lab play`](evidence/lab.md#on-many-machines), on commit 44e0c8a unless another is named. Unless a row says otherwise, the load is that of *Harborline*, the lab's standard workload:
 40,000 library clients ask for 120,000 derives, 12,000 reads and 1,000 writes a second. A derive is on time within 250 ms, and anything else within 2 s, from its scheduled send.
 There were 250,000 secrets, unless it says 5 million.
 
@@ -32,7 +32,7 @@ A partition cuts off servers only. The clocks were measured, and the check allow
 | Five nodes rolled back at once serve | After 3.2 to 5.2 s | 30 |
 | Six added nodes serve | After 26 to 40 s | 120 |
 
-![Waits through Harborline's faults](../docs/evidence/scale/harborline.svg)
+![Waits through Harborline's faults](evidence/scale/harborline.svg)
 
 | Other runs | Measured |
 |---|---|
@@ -48,16 +48,16 @@ The check of 146 million requests found no wrong answer and no lost write. The w
 | Workload | On time | Most late requests were |
 |---|---|---|
 | Overlapping partial failures | 99.991% | Derives, while some nodes were slow |
-| A rolling restart, with other failures | 99.91% | Derives of plain HTTP clients that follow [the recipe](../docs/api.md#when-a-node-is-cut-off) |
+| A rolling restart, with other failures | 99.91% | Derives of plain HTTP clients that follow [the recipe](../docs/reference/api.md#when-a-node-is-cut-off) |
 | A surge, with slow and restarting nodes | 99.67% | Derives of simple plain HTTP clients. 2% of writes were late too |
 | Links between regions that keep failing | 99.09% | The same derives |
-| Two regions down together | 74% | All requests, for the 26 s until every replica was back, which a [cold start](../docs/registry.md#cold-start) needs, and for 15 s more. Fewer were late for another 13 s, which overlapped other faults |
+| Two regions down together | 74% | All requests, for the 26 s until every replica was back, which a [cold start](../docs/internals/registry.md#cold-start) needs, and for 15 s more. Fewer were late for another 13 s, which overlapped other faults |
 
 A node's process took about half a core for 2,500 requests a second.
 
 ## Shocks
 
-The first three rows are one run, which was 85.4% on time. Of its 3.1 million late requests, 356,000 were [avoidable](../docs/evidence/lab.md#the-report). The last two are another, of commit c562d07 with 5 million secrets.
+The first three rows are one run, which was 85.4% on time. Of its 3.1 million late requests, 356,000 were [avoidable](evidence/lab.md#the-report). The last two are another, of commit c562d07 with 5 million secrets.
 
 | Shock | Measured | Target | |
 |---|---|---|---|
@@ -67,7 +67,7 @@ The first three rows are one run, which was 85.4% on time. Of its 3.1 million la
 | Every key node restarts | Derives are late for 7.0 s, where 0.2.0's were for 5.7 on other machines | 3 s | Missed |
 | One node loses its disk | It serves after 40 s, and none is late | | |
 
-![Waits through the shocks](../docs/evidence/scale/shocks.svg)
+![Waits through the shocks](evidence/scale/shocks.svg)
 
 ## One app against the others
 
@@ -112,4 +112,4 @@ It did under 21 of the abuses. Under [expiries, and the watches that follow them
 The lab's delays spare the TCP handshake, so each new connection to another region is a round trip quicker than it would be. That flatters the plain clients' figures, and HAProxy's most.
 Its figure is also from an earlier `deploy/haproxy.cfg`, which over real distances [never failed over to another region](bugs/the-balancer-never-went-abroad.md).
 
-`python3 docs/evidence/scale/plot.py` redraws the plots from the files beside it.
+`python3 journal/evidence/scale/plot.py` redraws the plots from the files beside it.

@@ -1,6 +1,6 @@
 # A model of a secret, and what it found
 
-A model that wrote none of the fixes wrote [the test](../docs/evidence/secret-lives.md) from the manual and the promises. It had read the known bugs' one-line summaries, but not their sequences.
+A model that wrote none of the fixes wrote [the test](evidence/secret-lives.md) from the manual and the promises. It had read the known bugs' one-line summaries, but not their sequences.
 
 ## On 0.5.0 (15fab2f7)
 

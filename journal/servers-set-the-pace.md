@@ -6,7 +6,7 @@ the node's cores before it can be dropped. With three nodes on one core, and 20 
 Ignored clients kept sending every request, and dialled 800 times a second. Plain backing off cures that, but makes the return from every stall seconds longer.
 
 ## Design
-[The manual](../docs/datagrams.md#past-a-nodes-capacity) has the rules: nodes ask for pauses and call back, and clients spend credit. They replace the retry budget with its trickle and its probe,
+[The manual](../docs/internals/datagrams.md#past-a-nodes-capacity) has the rules: nodes ask for pauses and call back, and clients spend credit. They replace the retry budget with its trickle and its probe,
 the dial budget with its refill and two pauses, the back-off of pings, the quick repeat of renewals after a stall, and gathering by the stated queue.
 
 | Option | Outcome |

@@ -30,7 +30,7 @@ Times are a quorum check's round trip from each region. Only the rows that say s
 | Nine slots with f=2 | 65, 65, 80 | Yes | Safety, if one region's disks go back together |
 | Four regions, three needed | Up to 140 | Yes | Needs a fourth site |
 
-[The manual](../docs/registry.md#slots-on-duty) has the rules.
+[The manual](../docs/internals/registry.md#slots-on-duty) has the rules.
 
 ## Both orders, on both designs
 The simulator, nine key nodes. One region loses power, 14 s later a second, and 14 s later one of them returns. Format 6 is the old design, in the same build.

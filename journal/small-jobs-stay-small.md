@@ -1,6 +1,6 @@
 # Small jobs stay small
 
-**The problem.** Timing each feature beside little and much data showed three jobs that grew with all that lay beside them. [The manual](../docs/evidence/performance.md#small-jobs-beside-much-data) has each one's gain. They share no code.
+**The problem.** Timing each feature beside little and much data showed three jobs that grew with all that lay beside them. [The manual](evidence/performance.md#small-jobs-beside-much-data) has each one's gain. They share no code.
 
 ## A rollback's plan
 It read every history under the prefix, 10 s among 300,000, and then went by the changes that the nodes remember. Now it asks for those changes first, and reads only their histories. If the nodes have forgotten some, it reads all, as before.

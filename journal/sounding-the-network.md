@@ -3,7 +3,7 @@
 ## Problem
 [Three real nodes collapsed](what-fills-the-tunnel.md) and stayed down, with idle cores. A node set its pauses and its admissions by its own CPU, and a full network shows only as delay and loss.
 
-I gave the lab's toll a [tunnel](../docs/evidence/lab.md#a-toll-for-each-packet) that takes no CPU. Behind three of 10,000 packets a second, 2,500 clients and then 6,250 had nothing on time, and 2 to 9% when their rate had been a tenth for 13 s.
+I gave the lab's toll a [tunnel](evidence/lab.md#a-toll-for-each-packet) that takes no CPU. Behind three of 10,000 packets a second, 2,500 clients and then 6,250 had nothing on time, and 2 to 9% when their rate had been a tenth for 13 s.
 Seven or eight terms ended. Nine tenths of the clients' packets were then TCP: 3,000 to 5,500 SYNs a second, of which the idle nodes took 2,000. That held with a queue of 10 ms and of 100. The real one is seconds deep.
 In the simulator, such a queue collapsed a fleet that needed only three quarters of it, once its clients had begun to hedge.
 
@@ -17,7 +17,7 @@ All but the last were only argued.
 | Gaps in a session's numbers, or a time in each datagram | They show only the way in. A gap shows a whole pause late, and a time changes the message |
 | **Send a session its token again, and time the echo** | Kept. It covers both ways, delay and loss, and 0.4.0's library has the same code for the echo |
 
-The result is one more wait for the pacer, so pauses, calls and the kernel's filter for SYNs follow from it. [The manual](../docs/datagrams.md#a-full-network) has the rules.
+The result is one more wait for the pacer, so pauses, calls and the kernel's filter for SYNs follow from it. [The manual](../docs/internals/datagrams.md#a-full-network) has the rules.
 The filter matters although the process never sees those dials: an ignored SYN is one packet, and an answered one that its client has given up is three.
 
 ## Each change

@@ -13,7 +13,7 @@ A model that wrote none of it read the code behind [proofs](signed-evidence.md),
 Each round gave some orders and faults, copied every folder, and gave more. Then the replicas and three of four nodes went back. The fourth ran on or restarted, at times without `view` or `keys`, and was often one that had been revoked in the copy.
 The orders were revocations, removals, `admin set`, new roots and replicas, rotations, the standing excuse and the raise. The faults were kills, pauses and emptied disks. A third of the clusters began as 0.6.0, and started each server from either release. A checker compared each read with all that had been shown before it.
 
-90 clusters had about 240 rollbacks, 16,000 acknowledged writes and 12,000 reads. Two gave older values. Both were at format 6, with a revoked node that had lost its view, which the manual [lists](../docs/formats.md#at-format-6).
+90 clusters had about 240 rollbacks, 16,000 acknowledged writes and 12,000 reads. Two gave older values. Both were at format 6, with a revoked node that had lost its view, which the manual [lists](../docs/reference/formats.md#at-format-6).
 Another 14 stopped early through the rig: it expected a node back that needed a new certificate or restoration, left the authority on 0.6.0, or had its executable rebuilt under it.
 
 ## Scripts

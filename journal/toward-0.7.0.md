@@ -1,7 +1,7 @@
 # Toward 0.7.0: what is open, what waits in the history, and what to take first
 
 ## Take these first
-1. **Two ways to an older value, and one that is not traced.** All are [known issues](../docs/known-issues.md#lost-writes), and the first is in 0.6.0 too.
+1. **Two ways to an older value, and one that is not traced.** All are [known issues](../docs/reference/known-issues.md#lost-writes), and the first is in 0.6.0 too.
    [Replicas that were declared dead and run on](bugs/two-replicas-took-in-a-third.md#what-a-review-made-of-that) have two sound designs, each with an outage as its price. [A write that was only read](bugs/seven-scenes-and-another-deal.md) can vanish. That page also has disaster 7300001.
 2. **The full size.** [Where the time goes](where-the-time-goes.md#the-second-table) has the last runs, and what stands in the way.
 3. **The long runs are owed.** Cold starts, recoveries and marks all changed. Each change had 400 to 1,500 disasters by itself, and the whole has had few.

@@ -1,6 +1,6 @@
 # Checking what clients are told
 
-A model that wrote none of the clients' fixes wrote [the check](../docs/evidence/true-answers.md). Its rules come from the manual. It had read the known cases, and the clients' source in order to call them.
+A model that wrote none of the clients' fixes wrote [the check](evidence/true-answers.md). Its rules come from the manual. It had read the known cases, and the clients' source in order to call them.
 All runs used debug builds on a shared machine of 32 cores, whose load was between 15 and 120.
 
 ## On 0.5.0

@@ -23,4 +23,4 @@ threads only excerpts were read, and for the paper only its abstract.
 ## Choice
 The architecture stood. Three traps were not yet spelt out in it, all in the registry's Raft: the new leader's commit
 index, reused round identifiers, and the learner that removes itself. The first is now a rule in the
-[models](../docs/evidence/models.md). The other two are below their level of detail.
+[models](evidence/models.md). The other two are below their level of detail.

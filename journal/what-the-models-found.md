@@ -3,7 +3,7 @@
 ## Problem
 Genesis, joins and removal had only been argued on paper, and the one-round-trip confirm had never been modelled with
 membership changes or cold starts. The models were written while the protocol was, so that a wrong rule would cost a
-line and not a rewrite. Sizes and state counts are in [docs/models.md](../docs/evidence/models.md).
+line and not a rewrite. Sizes and state counts are in [docs/models.md](evidence/models.md).
 
 ## Rules that changed
 The first two were suspected while working out what to model; the checker then produced the runs.

@@ -85,7 +85,7 @@ The limits are as in the first table. Cores are from before the region's loss.
 **Why the last were last.** In the killed run, the 21 load machines that lost a core or more had 5.4 million of the 7.4 million late requests, and one fell 19 s behind. But the 15 that lost under a quarter still had 246,000.
 In the other, 70% of the late requests came in the last minute, at 5,000 logins a second, and there the load machines of every kind fell behind.
 
-**Whether the build is worse is not known, and it may be.** The hosts withheld more, but the client threads also ran 40% longer for the same requests, and a client made more handshakes. Sending logins to another replica did not end the shedding: 131,000 were shed.
+**Whether the build was worse was not known.** [Its logins were](the-rig-at-0.7.0.md). The hosts withheld more, but the client threads also ran 40% longer for the same requests, and a client made more handshakes. Sending logins to another replica did not end the shedding: 131,000 were shed.
 The first build's run on these machines had not reported after five and a half minutes, and I gave them back without looking. So the one comparison that would have told was lost.
 
 ## What stands in the way
@@ -94,3 +94,35 @@ The first build's run on these machines had not reported after five and a half m
 - **A crowd that logs in at once** is given up to two and a half certificates a client, and took over two minutes to get in.
 
 The next step is both builds in turn at a fifth of the size, before any more is built on this one.
+
+## The question before the release
+Both builds were then run in turn on six cores, and the later one was worse, in logins alone: a client that lagged took that for a lost region, and replicas past their capacity signed for clients that had given up. Both are mended.
+What is left takes the full size: do 250,000 clients, with 5,000 logins a second, now stay on time when a region is cut off or killed? The replicas' overload appeared only there, and one machine can't carry a tenth of that fleet. So the same machines play each workload once, and are given back.
+
+## The third table
+The build was commit 7311b48b, on new machines of the same sizes. None was left out, and both workloads ran whole. Neither broke a promise. Each has 145 million requests.
+
+| | Cut off | Killed | The second table's cut | The limit |
+|---|---|---|---|---|
+| **On time** | 98.98% | 97.90% | 95.9% | About 99.997% |
+| Late requests | 1,476,000 | 3,040,000 | | 1,450 is the target |
+| Of those, the load itself sent late | 85% | 90% | 83% | |
+| A quiet derive: typical; slowest 1%, ms | 10; 212 | 10; 204 | 13; 500 | 2 |
+| A quiet read | 107; 439 | 103; 368 | 112; 650 | 67 |
+| Connecting the clients, s | 24 / 28 / 31 | 23 / 26 / 37 | 146 / 149 / 153 | |
+| Logins that the replicas shed | 0 | 0 | 131,000 | 0 |
+| Cores withheld from a key node, of 8 | 1.0 / 3.1 / 5.1 | 1.0 / 3.2 / 5.3 | 1.2 / 3.2 / 4.8 | |
+| From a load machine, of 4 | 0.4 / 1.4 / 2.4 | 0.4 / 1.4 / 2.6 | 0.5 / 1.2 / 2.0 | |
+| A key node's client threads, cores | 1.2 / 1.7 / 1.8 | 1.2 / 1.7 / 2.0 | 1.4 / 1.9 / 2.1 | 0.5 |
+| Its tunnel's thread | 0.66 | 0.66 | 0.67 | |
+
+Cores are of the first minute. The servers that were killed forgot their counts, so the shed logins are of the processes that ran at the end.
+
+**The logins' mends held,** on hosts about as starved as the second table's. Connecting takes a fifth of the time, and the last minute's 5,000 logins a second leave 2% of derives late, not 13%.
+
+**Why the last were last** is the hosts again. The 14 and 15 load machines that lost a core or more had 73% and 69% of the late requests. In the killed run one machine, which lost 2.6 cores, had a million.
+But the machines that lost under a quarter of a core still had 42,000 and 315,000. One of them had 292,000 in the killed run, and that is not traced. Nor is it known why that run stayed at 10,000 to 30,000 late requests a second from the region's loss to its end. The killed region's nodes served 4.6 to 9.6 s after their start.
+
+So what the load did not send late is still 220,000 and 310,000 requests, 150 to 200 times the budget. Starved key nodes and Kedge's own share of that can't be told apart here. That takes machines with cores of their own.
+
+The machines were held for 29 minutes, or 310 core-hours. About 85 of those were wasted: I packed the machines' raw records by mistake, and the cluster stood idle for eight minutes.

@@ -17,7 +17,7 @@ That option was rejected before, for three reasons, and none held. Orders are ha
 
 The log has no key to sign with. So the replica that takes the order signs ahead, and the signature leaves the sealed log only in the view that the order makes.
 
-A set says itself that it needs a receipt, since papers are checked with no view at hand. That leaves sets that were signed before the raise. So from format 7 the policy obeys no unknown set without that flag. That also gives up true heirs of format 6, if their predecessors raise the format on disks that have forgotten them. Those could do the same by an `admin set` there, and the way out is that for [rival admins](../../docs/recovery.md#rival-admins).
+A set says itself that it needs a receipt, since papers are checked with no view at hand. That leaves sets that were signed before the raise. So from format 7 the policy obeys no unknown set without that flag. That also gives up true heirs of format 6, if their predecessors raise the format on disks that have forgotten them. Those could do the same by an `admin set` there, and the way out is that for [rival admins](../../docs/operate/recovery.md#rival-admins).
 
 **Cost.** Format 7, and 96 bytes for each set in each paper. A new admin whom no line has reached can't `recover` a cluster whose every server has forgotten her. Before, she could have pieced one together from the proposal, though no command did that. The receipts that travel beside a line stay for the sets of format 6.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model tester, who gave tests back the checks that they had lost since 0.4.0.
 
-**How it showed.** Two histories parted at version 10. The admins stopped the rival's node, as [the manual](../../docs/recovery.md#rival-admins) says. `recover --accept-loss` then vouched for no write above version 0.
+**How it showed.** Two histories parted at version 10. The admins stopped the rival's node, as [the manual](../../docs/operate/recovery.md#rival-admins) says. `recover --accept-loss` then vouched for no write above version 0.
 It kept the right block, so nothing more was lost, but the admins could not tell what to write again.
 
 **Cause.** The parting was found only by comparing two views' branches. A stopped node leaves its objection, and no view.

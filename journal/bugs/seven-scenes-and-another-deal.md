@@ -6,7 +6,7 @@ To deal again, I set the stream of each world's generator from a variable, and r
 
 | Scene | Deals that failed, before and after | Cause |
 |---|---|---|
-| `a_minimum_that_was_lowered_during_a_cut…` (P2) | 21 of 60, then 0 | [A bug](#a-write-that-was-only-read), which is open |
+| `a_minimum_that_was_lowered_during_a_cut…` (P2) | 21 of 60, then 0 | [A bug](#a-write-that-was-only-read), which [was mended later](a-write-that-was-only-read.md) |
 | `members_that_admins_ousted_during_a_cut…` (P3) | 6 of 60, then 0 | [A limit](#the-revoked-answer-each-other) that the oracle did not know |
 | `one_apps_lost_record_stops_no_other_app` | 3 of 12, then 2 | [The set-up](#a-block-that-no-node-had-applied) |
 | `writes_resume_two_seconds…` and `writes_resume_four_seconds…` | Not dealt again | The set-up, by reading. A region with no survivor keeps its last slot by design. Commit c570b929 mends that, with the same complaint, and the draft lacked it |
@@ -27,7 +27,7 @@ The first deal that I traced had only an empty block there, and I nearly took it
 Neither is small, and I measured neither. So it is a known issue, whose test looks for a deal in which a client has seen such a write.
 The old scene now asserts that nobody was dropped and no write acknowledged, and only then lets the oracle forget those blocks.
 
-With witnesses, none of 30 deals forked: the six refused to serve. There the lost order to lower the minimum gives the rollback away. A rollback that loses no order was not tried, and [the manual](../../docs/witnesses.md#the-guarantee) already says that it can lose a write that was only read.
+With witnesses, none of 30 deals forked: the six refused to serve. There the lost order to lower the minimum gives the rollback away. A rollback that loses no order was not tried, and [the manual](../../docs/operate/witnesses.md#the-guarantee) already says that it can lose a write that was only read.
 
 ## The revoked answer each other
 Six members are revoked during a cut, and never hear of it. Under replicas from before that, they get quorum checks while the roll call waits, and one that is a block behind asks another for it.

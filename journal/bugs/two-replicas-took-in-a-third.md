@@ -60,3 +60,5 @@ A model that had not written this read it, and ran it. **It is no limit, so it i
 - The case is wider. A plain `recover --dead` from old disks that name only 3 of 9 members gives nobody up, and the older value was served in 3 of 3 runs on real processes. The model `gaps` has no members, so it could not see that. The guarantee's second case was false as worded, and now excepts it.
 - D and E can't tell C's old disk from a restart, but they can tell an empty one.
 - "Must be served" is a choice: the table above has two sound designs. It is a trade for a replica's restart while a region is down.
+
+[A later page](replicas-that-were-declared-dead-run-on.md) proves that no design avoids a trade, and closes the part that costs nothing.

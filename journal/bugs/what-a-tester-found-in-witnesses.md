@@ -48,4 +48,4 @@ If every replica restarts in turn meanwhile, a node that then restarts can use n
 **Test.** `witnesses::a_keys_version_is_used_only_once_it_is_witnessed`, on real processes.
 
 ## Open: a rollback that loses nothing
-Witnesses hear only of writes and orders, so they admit such disks. But clients and members remember later empty blocks, and object. Telling the witnesses of those would make every such rollback need an admin. The objection would have to say that it has no write, as it [would without witnesses](../../docs/known-issues.md).
+Witnesses hear only of writes and orders, so they admit such disks. But clients and members remember later empty blocks, and object. Telling the witnesses of those would make every such rollback need an admin. The objection would have to say that it has no write, as it [would without witnesses](../../docs/reference/known-issues.md).

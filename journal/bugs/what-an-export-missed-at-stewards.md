@@ -20,4 +20,4 @@ The registry has no head for such a trail, so a whole boot that its steward has 
 Only nodes with a slot counted as stewards that may yet answer. So a trail at a dropped one was a `gap`, and the cursor never asked for it again. Dropped nodes now count. Nobody knows whose copies they have, so each node that leaves is `silent` until they return or are removed. What the other stewards have is still shown at once, if it has no hole.
 
 ## Left: a leaver that returns with an empty disk
-A member's trail is read from that member alone, so its earlier boots are a false gap while it stays. Always adding the copies would double the traffic for every passing node. Adding them only where records lack needs a second reading, and a rule for silent stewards, which was not built. It is a [known issue](../../docs/known-issues.md#smaller-ones).
+A member's trail is read from that member alone, so its earlier boots are a false gap while it stays. Always adding the copies would double the traffic for every passing node. Adding them only where records lack needs a second reading, and a rule for silent stewards, which was not built. It is a [known issue](../../docs/reference/known-issues.md#smaller-ones).

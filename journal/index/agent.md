@@ -27,6 +27,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [The retries of two AWS SDKs applied twice](../bugs/phps-retries-applied-twice.md) | 0.7.0 | current |
 | [An old agent's write could mean two things](../bugs/old-agents-writes-meant-two-things.md) | 0.7.0 | replaced by [Agents and libraries from before 0.6.0](../old-clients.md) |
 | [Idle connections kept every new caller of an agent waiting](../bugs/idle-connections-stopped-the-agent.md) | 0.7.0 | current |
+| [Four small wrong answers](../bugs/four-small-wrong-answers.md) | 0.7.0 | current |
 | [A call that the agent could not note entered the next app](../bugs/an-unnoted-call-entered-the-next-app.md) | 0.7.0 | current |
 | [A third call let a late attempt in](../bugs/a-third-call-let-a-late-attempt-in.md) | 0.7.0 | current |
 | [A deleted secret hid its stages](../bugs/a-deleted-secret-hid-its-stages.md) | 0.7.0 | current |

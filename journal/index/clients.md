@@ -8,6 +8,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [The floor of plain clients in a cut](../the-floor-of-plain-clients.md) | 0.7.0 | current |
 | [Opening a session in datagrams](../opening-in-datagrams.md) | 0.7.0 | current |
 | [Telling noise from a queue](../noise-and-queues.md) | 0.7.0 | current |
+| [Pacing a crowd: every threshold](../evidence/datagrams-in-detail.md) | 0.7.0 | current |
 | [A region goes](../a-region-goes.md) | 0.7.0 | current |
 | [A login in an opening](../a-login-in-an-opening.md) | 0.7.0 | current |
 | [The servers' links come first](../the-servers-links-come-first.md) | 0.5.0 | current |
@@ -41,6 +42,9 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | Entry | Release | Status |
 |---|---|---|
 | [Only a pong ended a refusal](../bugs/only-a-pong-ended-a-refusal.md) | 0.7.0 | current |
+| [Replicas signed certificates that reached nobody](../bugs/certificates-for-nobody.md) | 0.7.0 | current |
+| [A young client held its requests when its region went](../bugs/a-young-client-without-a-refuge.md) | 0.7.0 | current |
+| [A client that lagged took its region for lost](../bugs/a-lagging-client-hurried.md) | 0.7.0 | current |
 | [A client that reached only a balancer stalled at each planned stop](../bugs/a-client-behind-a-balancer-stalled.md) | 0.7.0 | current |
 | [Two kinds of request spent a rate that was not theirs](../bugs/rates-were-charged-to-the-wrong-account.md) | 0.6.0 | current |
 | [Python took a cut answer for an empty secret](../bugs/python-took-a-cut-answer-for-a-value.md) | 0.6.0 | current |

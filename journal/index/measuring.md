@@ -6,6 +6,10 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | Entry | Release | Status |
 |---|---|---|
 | [Where the time goes at full size](../where-the-time-goes.md) | 0.7.0 | current |
+| [The regions' rig, and the main job, before 0.7.0](../the-rig-at-0.7.0.md) | 0.7.0 | current |
+| [0.7.0 beside 0.6.0 and the first working version](../figures-of-0.7.0.md) | 0.7.0 | current |
+| [Figures at scale, before 0.7.0](../evidence/scale.md) | 0.7.0 | current |
+| [Figures on one machine, before 0.7.0](../evidence/performance.md) | 0.7.0 | current |
 | [What fills the tunnel](../what-fills-the-tunnel.md) | 0.5.0 | current |
 | [Two workloads that nothing was tuned for](../two-untuned-workloads.md) | 0.5.0 | current |
 | [The scale of 0.3.0 and 0.4.0](../scale-of-0.3.0-and-0.4.0.md) | 0.5.0 | replaced by [250,000 instances on real machines](../a-quarter-million.md) |

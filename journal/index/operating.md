@@ -5,6 +5,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Decisions
 | Entry | Release | Status |
 |---|---|---|
+| [Ten tasks from the manual](../ten-tasks-from-the-manual.md) | 0.7.0 | current |
 | [The manual's words](../the-manuals-words.md) | 0.5.0 | current |
 | [Request ids, slow requests and usage](../request-ids-and-slow-requests.md) | 0.5.0 | current |
 | [Switches that stay off, and defaults that stay](../switches-that-stay-off.md) | 0.4.0 | current |

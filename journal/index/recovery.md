@@ -11,6 +11,8 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [Evidence carries the registry's signature](../signed-evidence.md) | 0.7.0 | current |
 | [No time-out gives up a member](../no-time-out-gives-up-a-member.md) | 0.7.0 | current |
 | [A recovery proves that it keeps every whole state, or the admins name one](../keep-every-whole-state.md) | 0.7.0 | current |
+| [Rollbacks and recovery: every rule](../evidence/rollbacks-in-detail.md) | 0.7.0 | current |
+| [Numbers that leap: every rule, and the odds](../evidence/numbers-in-detail.md) | 0.7.0 | current |
 | [An outside witness](../an-outside-witness.md) | 0.7.0 | current |
 | [Two roll calls after a cold start, and why neither was merged](../two-roll-calls.md) | 0.6.0 | rejected |
 | [An oracle with one excuse](../an-oracle-with-one-excuse.md) | 0.6.0 | current |
@@ -29,14 +31,18 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [Three recoveries with poor advice](../bugs/three-recoveries-with-poor-advice.md) | 0.7.0 | current |
 | [A power cut could tear the mark's copy of `keys`](../bugs/the-spare-keys-could-be-torn.md) | 0.7.0 | current |
 | [`status` could advise moving the last disk away](../bugs/status-advised-moving-the-last-disk.md) | 0.7.0 | current |
+| [`status` advised away the last whole disks](../bugs/status-advised-away-the-last-whole-disks.md) | 0.7.0 | current |
 | [Status advised a loss where a certificate would do](../bugs/status-advised-a-loss-before-a-certificate.md) | 0.7.0 | current |
 | [Seven scenes, and another deal of the dice](../bugs/seven-scenes-and-another-deal.md) | 0.7.0 | current |
+| [Replicas that were declared dead run on with most members](../bugs/replicas-that-were-declared-dead-run-on.md) | 0.7.0 | current |
 | [Given-up records replaced right ones](../bugs/given-up-records-replaced-right-ones.md) | 0.7.0 | current |
+| [Each order waits again](../bugs/each-order-waits-again.md) | 0.7.0 | current |
 | [Members that were cut off skipped the roll call](../bugs/cut-off-members-skipped-the-roll-call.md) | 0.7.0 | current |
 | [A member whose log could not be read was given up](../bugs/an-unreadable-log-was-given-up.md) | 0.7.0 | current |
 | [An emptied disk spoke for a process that had run on](../bugs/an-emptied-disk-disproved-a-tail.md) | 0.7.0 | current |
 | [An `--accept-loss` outlived the restart that should have ended it](../bugs/an-accepted-loss-outlived-a-restart.md) | 0.7.0 | current |
 | [An accepted loss dropped writes that whole nodes had](../bugs/an-accepted-loss-dropped-a-whole-nodes-writes.md) | 0.7.0 | current |
+| [A write that was only read](../bugs/a-write-that-was-only-read.md) | 0.7.0 | current |
 | [A stranger's objection asked for a loss that was already accepted](../bugs/a-strangers-objection-outlived-its-disk.md) | 0.7.0 | current |
 | [A restarted member led by its last process's claim to a tail](../bugs/a-restarted-member-led-by-its-old-claim.md) | 0.7.0 | current |
 | [A holder that had restarted held up every term, even under the standing excuse](../bugs/a-restarted-holder-held-up-the-excuse.md) | 0.7.0 | current |
@@ -47,6 +53,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A recovery adopted a lower minimum at once](../bugs/a-recovery-adopted-a-lower-minimum.md) | 0.7.0 | current |
 | [A proof outlived the raise, and kept its node from being heard](../bugs/a-proof-outlived-the-raise.md) | 0.7.0 | current |
 | [A node that had lost its view was not heard](../bugs/a-node-without-its-view-was-not-heard.md) | 0.7.0 | current |
+| [A loss was shown as everything](../bugs/a-loss-was-shown-as-everything.md) | 0.7.0 | current |
 | [A lone member with a given-up disk said that it was not registered](../bugs/a-lone-given-up-disk-said-it-was-not-registered.md) | 0.7.0 | current |
 | [A large tail never landed over narrow links](../bugs/a-large-tail-never-landed.md) | 0.7.0 | current |
 | [A lapsed `--keep` kept the other history, and said that it was done](../bugs/a-lapsed-keep-kept-the-other-history.md) | 0.7.0 | current |

@@ -5,6 +5,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Decisions
 | Entry | Release | Status |
 |---|---|---|
+| [The store: every rule](../evidence/storage-in-detail.md) | 0.7.0 | current |
 | [One folder for each process, and a note outside it](../one-folder-and-a-note.md) | 0.5.0 | current |
 | [A node's disk and its join are enums](../disk-and-join-states.md) | 0.5.0 | current |
 | [Compact later while the disk has room](../compact-later.md) | 0.5.0 | current |

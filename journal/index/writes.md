@@ -6,6 +6,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | Entry | Release | Status |
 |---|---|---|
 | [Two syncs at once](../two-syncs-at-once.md) | 0.7.0 | current |
+| [Cuts between key nodes: every rule, and the waits](../evidence/cuts-in-detail.md) | 0.7.0 | current |
 | [A read waits for the mark of what it read](../reads-wait-for-marks.md) | 0.5.0 | current |
 | [A longer way, or a queue](../a-longer-way-or-a-queue.md) | 0.5.0 | current |
 | [Values from the first node](../values-from-the-first-node.md) | 0.3.0 | rejected |
