@@ -1,5 +1,5 @@
 # Prometheus rules for one Kedge cluster whose servers are scraped as the job "kedge".
-# `kedge status` names the machines behind each alert; docs/runbook.md says what to do.
+# `kedge status` names the machines behind each alert; docs/operate/runbook.md says what to do.
 groups:
   - name: kedge
     rules:

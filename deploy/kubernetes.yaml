@@ -1,4 +1,4 @@
-# A service with Kedge's agent beside it. docs/kubernetes.md makes the `kedge` ConfigMap and the admins' side.
+# A service with Kedge's agent beside it. docs/use/kubernetes.md makes the `kedge` ConfigMap and the admins' side.
 # Replace both images. deploy/Containerfile builds the first.
 apiVersion: v1
 kind: ServiceAccount

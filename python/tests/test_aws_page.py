@@ -1,4 +1,4 @@
-"""Follows docs/aws.md."""
+"""Follows docs/use/aws.md."""
 
 import re
 import shlex
@@ -11,7 +11,7 @@ pytest_plugins = ["aws"]
 
 
 def test_the_page_leads_to_a_running_service(aws_settings, cluster, tmp_path):
-    page = (ROOT / "docs/aws.md").read_text()
+    page = (ROOT / "docs/use/aws.md").read_text()
     setup, service = (
         re.search(f"```{it}\n(.*?)```", page, re.DOTALL)[1] for it in ["sh", "python"]
     )

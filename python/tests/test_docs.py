@@ -43,7 +43,7 @@ def test_the_index_lists_every_page():
 
 
 def test_known_issues_and_their_tests_match():
-    pages = [ROOT / "docs/known-issues.md", ROOT / "docs/trust-model.md"]
+    pages = [ROOT / "docs/reference/known-issues.md", ROOT / "docs/trust-model.md"]
     named = {it for page in pages for it in re.findall(r"`(\w+)…`", page.read_text())}
     patterns = ["crates/**/*.rs", "python/tests/*.py"]
     patterns += [f"testing/*/{it}/**/*.rs" for it in ("src", "tests")]

@@ -408,7 +408,7 @@ def test_an_import_is_audited_and_no_log_or_answer_has_the_key(there, here, clus
 
 def test_the_page_moves_secrets_a_key_and_a_sops_file(there, cluster, tmp_path):
     shutil.which("sops") or pytest.skip("sops is not installed")
-    page = (ROOT / "docs/vault.md").read_text()
+    page = (ROOT / "docs/use/vault.md").read_text()
     steps = "".join(re.findall("```sh\n(.*?)```", page, re.DOTALL))
     port = reserved_port()
     addresses = {

@@ -26,7 +26,7 @@ def verify_p256(public, signature, message):
 
 
 @pytest.mark.parametrize(
-    "vector", json.loads((ROOT / "docs/key-vectors.json").read_text())
+    "vector", json.loads((ROOT / "docs/reference/key-vectors.json").read_text())
 )
 def test_the_vectors_follow_from_the_manual(vector):
     given = {field: bytes.fromhex(text) for field, text in vector.items()}

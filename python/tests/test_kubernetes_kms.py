@@ -1,4 +1,4 @@
-"""The agent as Kubernetes' KMS provider: docs/kubernetes-kms.md on a real API server, and the calls by themselves."""
+"""The agent as Kubernetes' KMS provider: docs/use/kubernetes-kms.md on a real API server, and the calls by themselves."""
 
 import base64
 import json
@@ -16,7 +16,7 @@ from keys import import_as, run
 
 pytest_plugins = ["api_server"]
 
-PAGE = (ROOT / "docs/kubernetes-kms.md").read_text()
+PAGE = (ROOT / "docs/use/kubernetes-kms.md").read_text()
 
 
 def test_secrets_outlast_a_rotation_and_restarts(kubernetes, tmp_path):

@@ -145,6 +145,13 @@ def test_a_login_chooses_its_app_by_name_or_by_a_list():
     assert not counts["orders refused"]
 
 
+def test_a_plan_names_what_a_list_gains_and_loses_within_one_app():
+    subs = ["web", "nobody", "job"]
+    steps = [AddCa("ci", ("key1",), (f"oidc://ci/{it},app=demo",)) for it in subs]
+    counts = counts_of([steps])
+    assert counts["logins with a list"] == 2 and not counts["orders refused"]
+
+
 def test_a_limited_duty_certifies_only_its_role_and_brings_no_client_back():
     steps = [
         ReplaceRoot(),

@@ -1,4 +1,4 @@
-"""Follows docs/vault-port.md with Vault's own programs, a real API server's tokens and a real balancer."""
+"""Follows docs/use/vault-port.md with Vault's own programs, a real API server's tokens and a real balancer."""
 
 import base64
 import json
@@ -22,7 +22,7 @@ from testing.secret_lives import vault_port
 
 pytest_plugins = ["api_server"]
 
-PAGE = (ROOT / "docs/vault-port.md").read_text()
+PAGE = (ROOT / "docs/use/vault-port.md").read_text()
 AGENT = """
 auto_auth {
   method "kubernetes" {

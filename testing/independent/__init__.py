@@ -1,1 +1,1 @@
-"""An independent check of Kedge's promises, from the client's side. docs/evidence/independent-check.md is the manual."""
+"""An independent check of Kedge's promises, from the client's side. docs/evidence/testing.md is the manual."""

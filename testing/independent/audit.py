@@ -1,4 +1,4 @@
-"""Keeps the audit trails in both ways that docs/audit.md advises: copies of the files, and an auditor's exports."""
+"""Keeps the audit trails in both ways that docs/operate/audit.md advises: copies of the files, and an auditor's exports."""
 
 import asyncio
 import json

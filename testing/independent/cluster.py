@@ -1,4 +1,4 @@
-"""A cluster in three regions on loopback, made and run with the commands in docs/install.md."""
+"""A cluster in three regions on loopback, made and run with the commands in docs/operate/install.md."""
 
 import asyncio
 import json

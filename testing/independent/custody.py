@@ -1,4 +1,4 @@
-"""A cluster whose three admins and whose machines make their own keys, as in docs/install.md, and what one admin gets alone."""
+"""A cluster whose three admins and whose machines make their own keys, as in docs/operate/install.md, and what one admin gets alone."""
 
 import asyncio
 import json

@@ -1,4 +1,4 @@
-"""Sends requests as docs/api.md describes them, and writes down what comes back."""
+"""Sends requests as docs/reference/api.md describes them, and writes down what comes back."""
 
 import asyncio
 import base64

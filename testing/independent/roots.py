@@ -1,4 +1,4 @@
-"""The registry's root is replaced, as in docs/custody.md."""
+"""The registry's root is replaced, as in docs/operate/custody.md."""
 
 from asyncio import gather, sleep
 from functools import partial

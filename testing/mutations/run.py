@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Removes each safety rule in turn, and checks that a test then fails. See docs/evidence/mutations.md.
+"""Removes each safety rule in turn, and checks that a test then fails. See docs/evidence/testing.md.
 
 Every mutation is compiled into one scratch copy of the source, each behind a switch, so the
 copy is built once. The repository's own source and executables never have those switches.

@@ -19,7 +19,6 @@ use crate::format::Format;
 
 /// Built in, since some tests start servers with an empty environment.
 const POOL: &str = env!("KEDGE_POOL");
-const KINDS: &str = env!("KEDGE_KINDS");
 pub const MAX_BYTES: usize = 20_000;
 
 /// Also keeps a line that has a known feature in half the bytes.
@@ -58,16 +57,15 @@ pub fn is_familiar(start: &[u8], lengths: [usize; 2]) -> bool {
 
 pub fn message<T: Serialize + ?Sized>(value: &T, bytes: &[u8]) {
     let name = std::any::type_name::<T>().trim_start_matches('&');
-    let is_listed = |it: &&str| name.split('<').next() == Some(it);
     if bytes.len() <= MAX_BYTES
+        && name.contains("kedge_")
         && !is_familiar(bytes, [bytes.len(), name.as_ptr().addr()])
-        && let Some(path) = KINDS.split(' ').find(is_listed)
     {
-        let kind = path.rsplit("::").next().unwrap();
+        let kind = name.replace(' ', "");
         let features = Features::of(value);
         let names = features.names().chain([format!("format {}", bytes[0])]);
         let names = names.map(|it| format!("{kind} {it}")).collect();
-        keep("messages", names, &[kind, &hex::encode(bytes)]);
+        keep("messages", names, &[&kind, &hex::encode(bytes)]);
     }
 }
 

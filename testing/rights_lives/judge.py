@@ -5,9 +5,9 @@ import time
 from collections import Counter
 from dataclasses import dataclass, replace
 
-from .model import APPS, Credential, Model, Token
-from .rights import LOG_IN, Verdict, chosen, verdicts
-from .trying import Trier
+from .model import Credential, Model, Token
+from .rights import LOG_IN, Verdict, chosen, has_several_apps, verdicts
+from .trying import Connection, Trier
 
 # The manual's time for a change of rights to take effect.
 GRACE = 10
@@ -40,6 +40,8 @@ class Judge:
             counts,
         )
         self.seen: dict[Credential, Verdict] = {}
+        self.had_several_apps: set[Token] = set()
+        self.first_apps: dict[Connection, str | None] = {}
 
     def try_all(self, plans: list[Plan]) -> None:
         for name, who in [*self.model.credentials.items()]:
@@ -48,9 +50,7 @@ class Judge:
             self.counts[
                 "tries of revoked credentials" if now.bars else "other tries"
             ] += 1
-            # No plan knows which elements come together in a list.
-            is_list = isinstance(who, Token) and who.others and who.root is None
-            for plan in [] if is_list else plans:
+            for plan in [] if self.spans_apps(who) else plans:
                 self.check_plan(plan, who, before or now, now)
             if isinstance(who, Token) and LOG_IN in now.rights:
                 made = replace(chosen(self.model, who), root=self.model.newest_root)
@@ -62,6 +62,16 @@ class Judge:
                     self.seen[made] = self.settled(made)
             if isinstance(who, Token) and who.root is None:
                 self.try_vaults_login(name, who, now)
+
+    def spans_apps(self, who: Credential) -> bool:
+        """Before or after this step. No plan knows which elements come together in a list."""
+        if not isinstance(who, Token) or who.root is not None:
+            return False
+        had = who in self.had_several_apps
+        self.had_several_apps.discard(who)
+        if has := has_several_apps(self.model, who):
+            self.had_several_apps.add(who)
+        return had or has
 
     def try_vaults_login(self, name: str, who: Token, now: Verdict) -> None:
         """It must pass just when Kedge's own does. Its token becomes a credential too."""
@@ -85,10 +95,10 @@ class Judge:
 
     def settled(self, who: Credential) -> Verdict:
         allowed = still_allowed = verdicts(self.model, who)
-        if isinstance(who, Token) and not who.named:
+        if isinstance(who, Token) and not who.named and who in self.trier.open:
             # An open connection keeps its app for as long as a login could name that.
-            named = (verdicts(self.model, replace(who, named=it)) for it in APPS)
-            still_allowed = allowed + [it for each in named for it in each]
+            first = self.first_apps[self.trier.open[who]]
+            still_allowed = allowed + verdicts(self.model, replace(who, named=first))
         for _ in range(LEAST_TRIES + 1):
             kept, rights = self.trier.on_open_connection(who), self.trier.anew(who)
             fitting = [it for it in allowed if it.rights.keys() == rights]
@@ -97,6 +107,8 @@ class Judge:
                     right: [ground for it in fitting for ground in it.rights[right]]
                     for right in rights
                 }
+                if who in self.trier.open:
+                    self.first_apps.setdefault(self.trier.open[who], fitting[0].app)
                 listings = frozenset().union(*(it.listings for it in allowed))
                 return Verdict(
                     grounds, bars_of_any(fitting), listings=listings, app=fitting[0].app

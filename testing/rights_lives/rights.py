@@ -59,8 +59,7 @@ def verdicts(model: Model, who: Credential) -> list[Verdict]:
             named = of_token(model, replace(who, named=who.app))
             return [at_the_port(model, who, it) for it in named]
         case Token(root=None):
-            apps = {it.app for one in who.as_each() if (it := mapped(model, one))}
-            if len(apps & model.apps.keys()) > 1:
+            if has_several_apps(model, who):
                 return [Verdict()]
             return [*of_token(model, chosen(model, who))]
         case Token():
@@ -69,6 +68,11 @@ def verdicts(model: Model, who: Credential) -> list[Verdict]:
 
 def mapped(model: Model, who: Token) -> Verdict | None:
     return by_mapping(model, who.issuer, who.key, who.uri, [], named=who.named)
+
+
+def has_several_apps(model: Model, who: Token) -> bool:
+    apps = {it.app for one in who.as_each() if (it := mapped(model, one))}
+    return len(apps & model.apps.keys()) > 1
 
 
 def chosen(model: Model, who: Token) -> Token:

@@ -1,4 +1,4 @@
-//! The file that a backup is kept in. `docs/backup.md` gives its layout.
+//! The file that a backup is kept in. `docs/operate/backup.md` gives its layout.
 //!
 //! `frames` shows damage to anyone. `label` says what the file is, and splits its key among the
 //! escrow holders. `pack` encodes records, `write` seals them, and `read` opens a full backup with its increments.

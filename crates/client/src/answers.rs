@@ -5,7 +5,7 @@ use std::{fmt, ops::Deref};
 use bytes::Bytes;
 use kedge_core::{derive::DeriveRequest, frames::Change};
 use kedge_core::{
-    error::{Code, Reason},
+    error::{Code, FailedPart, Reason},
     frames::Listed,
     ids::NodeId,
     revise::Added,
@@ -20,6 +20,8 @@ pub struct Error {
     pub message: String,
     /// What a program may need to know besides the code. The message is only for people.
     pub reason: Option<Reason>,
+    /// Of a batch, if one of its parts is the cause.
+    pub part: Option<Box<FailedPart>>,
     /// The node whose answer this is, if any.
     pub node: Option<NodeId>,
 }
@@ -62,6 +64,7 @@ impl From<kedge_core::error::Error> for Error {
             code: error.code,
             message: error.message,
             reason: error.reason,
+            part: error.part,
             node: None,
         }
     }
@@ -73,6 +76,7 @@ impl From<Error> for kedge_core::error::Error {
             code: error.code,
             message: error.message,
             reason: error.reason,
+            part: error.part,
         }
     }
 }

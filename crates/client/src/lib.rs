@@ -41,7 +41,7 @@ pub use config::Config;
 pub use driver::{SharedNonce, Sighting};
 pub use kedge_core::{
     derive::DeriveRequest,
-    error::{Code, Reason},
+    error::{Code, FailedPart, Reason},
     frames::{Change, Listed, Page, Which},
     generations::NEWEST,
     log::{Settings, ValueKind},

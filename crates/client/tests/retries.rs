@@ -56,6 +56,7 @@ impl Scenario {
                 code: code(name),
                 message: "as told".into(),
                 reason: reasons.into_iter().find(|it| it.name() == reason),
+                part: None,
             }),
         }
     }

@@ -1,6 +1,6 @@
 //! The master secret, and the keys derived from it.
 //!
-//! Users encrypt data under these keys, so the construction in `docs/derivation.md` can never change.
+//! Users encrypt data under these keys, so the construction in `docs/reference/derivation.md` can never change.
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -14,6 +14,18 @@ pub struct Error {
     /// [`Reply::Refused`](crate::frames::Reply::Refused), and in the JSON of an HTTP error.
     #[serde(skip)]
     pub reason: Option<Reason>,
+    /// It never travels: a client checks its own batch, and a node's [`Outcome`](crate::write::Outcome) has the place.
+    #[serde(skip)]
+    pub part: Option<Box<FailedPart>>,
+}
+
+/// The put or delete that a batch has failed for.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct FailedPart {
+    /// Counts from 0.
+    pub place: usize,
+    /// The message that it would have got alone.
+    pub why: String,
 }
 
 /// What a client must know besides the code, to choose its next step without reading the message.
@@ -62,6 +74,7 @@ impl Error {
             code,
             message: message.into(),
             reason: None,
+            part: None,
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Each `recover --accept-loss` is a *founding*. It has a number above every earlier one that anybody present knows, and
 //! lists the nodes that it heard and the [branches](crate::branches) that they showed. A node whose state it gave up
-//! unseen is a *stranger*: it keeps its disk, and neither serves nor stops anything. See docs/histories.md.
+//! unseen is a *stranger*: it keeps its disk, and neither serves nor stops anything. See docs/internals/rollbacks.md.
 
 use serde::{Deserialize, Serialize};
 

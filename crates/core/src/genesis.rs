@@ -51,7 +51,7 @@ impl View {
             && ![Some(UNBOUND), self.secret.anchored_hash()].contains(&caller.secret)
         {
             let why = "this certificate is for another master secret, or its client has had keys from one: \
-                       the cluster was restored from before its genesis; see docs/recovery.md, and issue no new certificate";
+                       the cluster was restored from before its genesis; see docs/operate/recovery.md, and issue no new certificate";
             return Err(Error::new(Code::Forbidden, why));
         }
         self.policy.authorize(caller, time_ms)

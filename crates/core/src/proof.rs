@@ -1,4 +1,4 @@
-//! The registry's signed word that it had come so far, and had seated a node. See docs/histories.md.
+//! The registry's signed word that it had come so far, and had seated a node. See docs/internals/rollbacks.md.
 //!
 //! A node gets one with its keys, and keeps it in its mark. A registry that went back knows its own signature, so it
 //! need not trust whoever brings it.

@@ -97,7 +97,7 @@ impl Roots {
         if (1..self.newest()).contains(&moved) {
             return Err(format!(
                 "nothing was retired: clients were last moved to root {moved}, and the registry has made root {} since. \
-                 Retiring would cut them off, so move them again first: see docs/custody.md",
+                 Retiring would cut them off, so move them again first: see docs/operate/custody.md",
                 self.newest()
             ));
         }

@@ -312,6 +312,9 @@ pub struct Links {
     /// anchored those, and forgotten it. From an unchecked sender it is only a bound, and `None` says nothing.
     #[serde(with = "since_6")]
     pub tail_version: Option<u64>,
+    /// The last head that it has heard of, whether or not it could store the block.
+    #[serde(with = "crate::format::since_7")]
+    pub remembered: Option<Head>,
 }
 
 /// The nodes' links make one majority with the receiver in it. `seats` are its better linked half.
@@ -322,6 +325,9 @@ pub struct Reach {
     /// The majority takes nodes that have yet to check their disks.
     #[serde(with = "since_3")]
     pub is_for_keys_only: bool,
+    /// The head, if a majority [remembers](Links::remembered) it.
+    #[serde(with = "crate::format::since_7")]
+    pub remembered: Option<Head>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -73,7 +73,7 @@ impl Refusal {
             Self::Registering => "check that it can reach the authority and the registry",
             Self::Rejected(_) if self.is_stranger() => Self::Stranger.remedy(),
             Self::Stranger => {
-                "stop it, move its `data/` away, and start it again; to go back to that history instead, see docs/recovery.md"
+                "stop it, move its `data/` away, and start it again; to go back to that history instead, see docs/operate/recovery.md"
             }
             Self::Rejected(_) => {
                 "mend that cause, and restart it if that takes another credential or release"

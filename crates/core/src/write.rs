@@ -5,7 +5,7 @@ mod condition;
 
 use std::fmt;
 
-pub use batch::{Part, Restore, To, Versions, fitting, of_part, which_part};
+pub use batch::{Part, Restore, To, Versions, fitting, of_part};
 use bytes::Bytes;
 pub use condition::Condition;
 use serde::{Deserialize, Serialize};

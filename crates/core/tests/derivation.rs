@@ -9,7 +9,7 @@ use kedge_core::{
 };
 use serde::Deserialize;
 
-const DOCS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs");
+const DOCS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference");
 
 #[derive(Deserialize)]
 struct Vector {

@@ -1,4 +1,4 @@
-//! Named keys' formats, against `docs/key-vectors.json`, which another implementation made.
+//! Named keys' formats, against `docs/reference/key-vectors.json`, which another implementation made.
 
 use kedge_core::named::{KeyOp, KeyUse, Kind, Seed, Unlocked, from_vaults};
 use proptest::prelude::*;
@@ -13,7 +13,7 @@ fn run(kind: Kind, seed: &[u8], asked: &KeyUse) -> Option<Vec<u8>> {
 #[test]
 fn the_published_vectors_hold() {
     let vectors: Vec<Value> =
-        serde_json::from_str(include_str!("../../../docs/key-vectors.json")).unwrap();
+        serde_json::from_str(include_str!("../../../docs/reference/key-vectors.json")).unwrap();
     assert!(vectors.len() > 2);
     for vector in vectors {
         let bytes = |field: &str| hex::decode(vector[field].as_str().unwrap()).unwrap();

@@ -353,7 +353,7 @@ mod tests {
         assert_eq!(progress.turned_away / 2000, 4);
     }
 
-    /// See docs/known-issues.md. Six busy nodes on one core wait about so long.
+    /// See docs/reference/known-issues.md. Six busy nodes on one core wait about so long.
     #[test]
     #[should_panic(expected = "new clients are ignored")]
     fn known_issue_a_shared_core_keeps_new_clients_out_although_nothing_queues() {

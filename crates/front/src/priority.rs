@@ -96,7 +96,7 @@ fn a_thread_that_shares_its_core_with_five_others_mostly_waits() {
     .unwrap();
 }
 
-/// A known issue: see docs/known-issues.md. Niceness counts against other processes too.
+/// A known issue: see docs/reference/known-issues.md. Niceness counts against other processes too.
 #[test]
 #[should_panic(expected = "the neighbour came first")]
 fn known_issue_a_busy_neighbour_comes_before_client_threads() {

@@ -288,8 +288,7 @@ fn a_trail_whose_steward_was_dropped_is_awaited() {
 }
 
 #[test]
-#[should_panic(expected = "it reports a gap that a steward can fill")]
-fn known_issue_a_leaver_that_returns_with_an_empty_disk_has_a_false_gap() {
+fn a_leaver_that_returns_with_an_empty_disk_has_its_earlier_reads_exported() {
     let (cluster, mut lines) = (Cluster::start(), Vec::new());
     let [mut spare] = spares(&cluster);
     read(&spare.curl, "early");
@@ -306,5 +305,61 @@ fn known_issue_a_leaver_that_returns_with_an_empty_disk_has_a_false_gap() {
     assert!(
         nodes_of(&lines, "gap").is_empty(),
         "it reports a gap that a steward can fill"
+    );
+    wait_until("an export of both reads", || {
+        export(&cluster, &mut lines) == 0 && reads(&lines).contains_key("late")
+    });
+    assert_eq!(reads(&lines), [("early", 1), ("late", 1)].into());
+}
+
+#[test]
+fn a_returned_leavers_last_reads_are_exported_although_the_registry_missed_them() {
+    let (cluster, mut lines) = (Cluster::start(), Vec::new());
+    let [mut spare] = spares(&cluster);
+    read(&spare.curl, "early");
+    wait_until("an export of it", || {
+        export(&cluster, &mut lines) == 0 && !reads(&lines).is_empty()
+    });
+    let signal_replicas = |it| (cluster.manifest.registry.iter()).for_each(|at| signal(at.pid, it));
+    read(&spare.curl, "last");
+    signal_replicas(Signal::STOP);
+    assert!(spare.process.stop(Signal::TERM).success());
+    signal_replicas(Signal::CONT);
+    fs::remove_dir_all(spare.folder.join("data")).unwrap();
+    spare.process = Running::serve("node", &spare.folder);
+    read(&spare.curl, "late");
+    wait_until("an export of the new boot", || {
+        export(&cluster, &mut lines) == 0 && reads(&lines).contains_key("late")
+    });
+    let once = ["early", "last", "late"].map(|it| (it, 1));
+    assert_eq!(reads(&lines), once.into());
+}
+
+#[test]
+#[should_panic(expected = "the export passes for whole")]
+fn known_issue_an_emptied_registry_forgets_a_revoked_nodes_trail() {
+    let (mut cluster, mut lines) = (Cluster::with(&["--nodes", "4"]), Vec::new());
+    let revoked = cluster.manifest.nodes[3].id.clone();
+    read(&cluster.curl("demo", 3), "early");
+    wait_until("the registry to know of it", || {
+        let verified = cluster.admin(&["audit", "verify", "--node", &revoked, "."]);
+        verified.text().contains("its end is cut off")
+    });
+    cluster.admin(&["node", "revoke", &revoked]).ok();
+    let replicas = cluster.manifest.registry.clone();
+    replicas.iter().for_each(|it| cluster.kill(it));
+    for replica in &replicas {
+        fs::remove_dir_all(&replica.data).unwrap();
+        cluster.restart(replica);
+    }
+    wait_until("the advice", || {
+        cluster.admin(&["status"]).text().contains("--accept-empty")
+    });
+    cluster.admin(&["recover", "--accept-empty"]).ok();
+    (0..3).for_each(|node| read(&cluster.curl("demo", node), "late"));
+    wait_until("every node's trail", || export(&cluster, &mut lines) != 5);
+    assert!(
+        reads(&lines).contains_key("early") || !nodes_of(&lines, "gap").is_empty(),
+        "the export passes for whole"
     );
 }

@@ -1,5 +1,5 @@
 //! The client port of a real cluster, as plain HTTP clients see it. Every answer is also checked
-//! against `docs/openapi.yaml`.
+//! against `docs/reference/openapi.yaml`.
 
 mod access;
 mod audit;

@@ -1,11 +1,11 @@
-//! Follows docs/install.md, with a loopback address for each machine and no ssh or systemd.
+//! Follows docs/operate/install.md, with a loopback address for each machine and no ssh or systemd.
 
 use std::{collections::BTreeMap, fs, path::Path, process::Command};
 
 use crate::common::{KEDGE, Run, Running, kedge, wait_for, wait_until};
 use rustix::process::Signal;
 
-const GUIDE: &str = include_str!("../../../docs/install.md");
+const GUIDE: &str = include_str!("../../../docs/operate/install.md");
 const DOMAIN: &str = ".example.com";
 /// Servers take the script's standard input, so they end with the test. Ann runs the guide, and Bob signs.
 const PEOPLE_AND_MACHINES: &str = r#"

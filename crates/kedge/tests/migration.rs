@@ -1,4 +1,4 @@
-//! Clusters that the real releases 0.1.0 to 0.5.0 made and ran, migrated by the steps in docs/install.md.
+//! Clusters that the real releases 0.1.0 to 0.5.0 made and ran, migrated by the steps in docs/operate/install.md.
 
 /// A module of this function's name, with a test that calls it for each [recording].
 macro_rules! for_each_release {

@@ -1,22 +1,25 @@
 //! A cluster that has used every stored feature of its release gives the same answers in every later one.
 //!
 //! `recorded/` has an archive for each: a `kedge dev` folder after a power cut, a chain of backups,
-//! from 0.5.0 a drill, and the release's own answers to some questions. Their keys protect nothing.
+//! from 0.5.0 a drill, from 0.7.0 witnesses, and the release's own answers to some questions. Their keys protect nothing.
 
 mod features;
+mod format_7;
 mod questions;
 mod record;
 mod recorder;
 
-use std::{fs, process::Command};
+use std::{fs, path::Path, process::Command};
 
-use crate::common::{Cluster, KEDGE, Run, archive, wait_until};
-use questions::{Asker, Known, archive_of, run_the_drill};
+use crate::common::{Cluster, KEDGE, Run, Running, archive, kedge, wait_until};
+use questions::{Asker, DEMO, Known, Witnesses, archive_of, run_the_drill};
 use rustix::process::Signal;
 use serde_json::json;
 
 fn opens_whole(release: &str) {
-    let cluster = archive::open(&archive_of(release));
+    let mut cluster = archive::unpack(&archive_of(release));
+    let _witnesses = Witnesses::run(&cluster);
+    cluster.run_again(KEDGE);
     let known = Known::read(&cluster);
     let asker = Asker::new(KEDGE.as_ref(), &cluster);
     asker.must_answer(&known.data);
@@ -82,6 +85,30 @@ fn the_cluster_of_0_6_0_opens_whole() {
 }
 
 #[test]
+fn the_cluster_of_0_7_0_opens_whole() {
+    opens_whole("0.7.0");
+}
+
+#[test]
+fn the_cluster_of_0_7_0_starts_by_its_witnesses_without_the_slot_that_was_off_duty() {
+    let cluster = archive::unpack(&archive_of("0.7.0"));
+    let _witnesses = Witnesses::run(&cluster);
+    let folders = ["registry-0", "registry-1", "node-0", "node-1", "node-2"];
+    allow_this_build(&cluster, "dev/cluster", &folders);
+    let _servers = Vec::from_iter(folders.iter().chain(&["authority-0"]).map(|folder| {
+        let role = folder.split('-').next().unwrap();
+        Running::serve(role, &cluster.path("dev/cluster").join(folder))
+    }));
+    let demo = || kedge(cluster.path(DEMO));
+    wait_until("the last write", || {
+        demo().args(["get", "last"]).run().text() == "write"
+    });
+    demo().args(["put", "new"]).feed(b"x").ok();
+    let status = cluster.admin(&["status", "--json"]).json();
+    assert_eq!(status["guarantee"], "witnesses");
+}
+
+#[test]
 fn the_backups_of_0_3_0_restore() {
     backups_restore("0.3.0");
 }
@@ -102,6 +129,11 @@ fn the_backups_of_0_6_0_restore() {
 }
 
 #[test]
+fn the_backups_of_0_7_0_restore() {
+    backups_restore("0.7.0");
+}
+
+#[test]
 fn the_drill_of_0_5_0_opens_and_is_still_a_drill() {
     is_still_a_drill("0.5.0");
 }
@@ -109,6 +141,23 @@ fn the_drill_of_0_5_0_opens_and_is_still_a_drill() {
 #[test]
 fn the_drill_of_0_6_0_opens_and_is_still_a_drill() {
     is_still_a_drill("0.6.0");
+}
+
+#[test]
+fn the_drill_of_0_7_0_opens_and_is_still_a_drill() {
+    is_still_a_drill("0.7.0");
+}
+
+/// An archive allows only the executable that recorded it.
+fn allow_this_build(cluster: &Cluster, folder: &str, servers: &[&str]) {
+    let folder = cluster.path(folder);
+    let allow = ["release", "allow", KEDGE, "--offline", "--json"];
+    let allowed = kedge(folder.join("admin.toml")).args(allow).run().json();
+    let file = Path::new(allowed["file"].as_str().unwrap());
+    for server in servers {
+        let releases = folder.join(server).join("releases");
+        fs::copy(file, releases.join(file.file_name().unwrap())).unwrap();
+    }
 }
 
 fn is_still_a_drill(release: &str) {
@@ -124,19 +173,8 @@ fn is_still_a_drill(release: &str) {
         .args(edit)
         .run()
         .ok();
-    // It allows only the executable that recorded it.
-    let allow = ["release", "allow", KEDGE, "--offline", "--json"];
-    let allowed = crate::common::kedge(cluster.path("drill/admin.toml"))
-        .args(allow)
-        .run()
-        .json();
-    let file = std::path::Path::new(allowed["file"].as_str().unwrap());
-    for releases in ["drill/registry-0/releases", "drill/node-0/releases"] {
-        fs::copy(file, cluster.path(releases).join(file.file_name().unwrap())).unwrap();
-    }
+    allow_this_build(&cluster, "drill", &["registry-0", "node-0"]);
     let _servers = run_the_drill(&cluster);
-    let status = crate::common::kedge(cluster.path("drill/admin.toml"))
-        .arg("status")
-        .run();
+    let status = kedge(cluster.path("drill/admin.toml")).arg("status").run();
     assert!(status.text().contains("restored as a drill"));
 }

@@ -171,6 +171,32 @@ fn the_last_release_goes_on_from_this_ones_cold_start_and_recovery() {
     }
 }
 
+#[test]
+fn either_releases_command_names_the_member_that_eithers_registry_waits_for() {
+    let old = Old::of_format(6);
+    let mut cluster = Cluster::of_release(&old.executable);
+    hand_out(
+        &cluster,
+        &old.admin(&cluster, &["release", "allow", KEDGE, "--json"]),
+    );
+    Facts::write(&cluster);
+    let mut others = servers(&cluster);
+    let off = others.remove(0);
+    let finding = format!("waits for node {:.8}", off.id);
+    for executable in [&*old.executable, KEDGE.as_ref()] {
+        servers(&cluster).iter().for_each(|it| cluster.kill(it));
+        others
+            .iter()
+            .for_each(|it| start_as(&mut cluster, it, executable));
+        wait_until("the roll call", || {
+            let statuses = [cluster.admin(&["status"]), old.admin(&cluster, &["status"])];
+            statuses.iter().all(|it| it.text().contains(&finding))
+        });
+        start_as(&mut cluster, &off, executable);
+        cluster.await_safe();
+    }
+}
+
 /// What the old command reads from the key nodes themselves.
 fn run_errands(old: &Old, cluster: &Cluster, file: &str) {
     old.admin(cluster, &["app", "usage"]).ok();
@@ -292,7 +318,15 @@ fn an_earlier_releases_audit_cursor_goes_on_after_a_cold_start() {
     cluster.run_again(KEDGE);
     cluster.curl("demo", 0).put("after", "2").ok();
     wait_until("the next record", || {
-        let lines = cluster.admin(&export).ok();
+        // The old nodes were killed, which an export may rightly report, once.
+        let ran = cluster.admin(&export);
+        let lines = ran.text();
+        let code = if lines.contains(r#""event":"unclosed""#) {
+            3
+        } else {
+            0
+        };
+        assert_eq!(ran.code, Some(code), "{lines}");
         assert!(!lines.contains(r#""before""#));
         lines.contains(r#""after""#)
     });

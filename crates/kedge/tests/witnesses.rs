@@ -182,6 +182,29 @@ fn a_repeat_that_finds_nothing_to_do_still_waits_for_the_witnesses() {
 }
 
 #[test]
+fn a_client_that_may_not_write_cannot_vouch_for_an_import_to_the_witnesses() {
+    for (cluster, has_witnesses) in [(start(), true), (Cluster::start(), false)] {
+        put(&cluster, "old");
+        fs::write(cluster.path("secrets.env"), "name=old\n").unwrap();
+        (cluster.admin(&["app", "role", "demo", "job", "--read", "name"])).ok();
+        (cluster.admin(&["app", "issue", "demo", "--role", "job", "--out", "job.toml"])).ok();
+        let import = |flags: &[&str]| {
+            let mut import = crate::common::kedge(cluster.path("job.toml"));
+            (import
+                .arg("import")
+                .arg(cluster.path("secrets.env"))
+                .args(flags))
+            .run()
+        };
+        assert!(import(&["--dry-run"]).ok().contains("1 unchanged"));
+        match has_witnesses {
+            true => import(&[]).fails(7, "add --dry-run"),
+            false => assert!(import(&[]).ok().contains("1 unchanged")),
+        }
+    }
+}
+
+#[test]
 fn a_keys_version_is_used_only_once_it_is_witnessed() {
     let mut cluster = start();
     let post = |it: &Cluster, node, path: &str, body: Value| {
@@ -296,16 +319,15 @@ fn a_link_from_an_earlier_try_proves_no_address_and_spoils_none() {
 }
 
 #[test]
-#[should_panic(expected = "every write after version 0")]
-fn known_issue_a_loss_from_before_a_restart_is_overstated() {
+fn a_loss_from_before_a_restart_begins_after_the_last_write_that_is_kept() {
     let mut cluster = start();
-    put(&cluster, "kept");
+    let kept = put(&cluster, "kept");
     while_stopped(&mut cluster, copy);
     put(&cluster, "lost");
     while_stopped(&mut cluster, put_back);
     await_advice(&cluster, "the registry has gone back");
     let shown = cluster.admin(&["recover", "--accept-loss"]).stderr;
-    assert!(!shown.contains("after version 0"), "{shown}");
+    assert!(shown.contains(&format!("after version {kept};")), "{shown}");
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! What this node has learnt from the registry, and the check that the registry never goes back on it.
 
+mod trust;
+
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use kedge_core::{
@@ -19,6 +21,8 @@ use kedge_core::{
 };
 use kedge_store::DiskError;
 use kedge_store::{Disk, Sealed, find_sealed};
+use trust::Objection;
+pub(crate) use trust::Trust;
 
 use crate::{
     Setup,
@@ -65,18 +69,13 @@ pub(crate) struct Knowledge {
     node: NodeId,
     registry: PublicKey,
     genesis: Genesis,
-    /// The era in which the registry was caught behind. In that era, only a history that has the objection counts again.
-    rolled_back: Option<u32>,
-    /// What this node remembers that the registry lacked then.
-    objection: Option<Objection>,
+    trust: Trust,
     /// The epochs of a probation that this process has left. They hold nothing of their own.
     abandoned: Range<u64>,
     /// Whether that probation took its counters above the registry's, which only a new boot can undo.
     pub is_astray: bool,
     /// When this node's history last served, if that was after the foundings in the last whole view that it was offered.
     served_since_ms: Option<u64>,
-    /// Whether the registry's last word was that another node has objected.
-    pub is_disputed: bool,
     /// The head at the first confirm of this era or after a silence, which this node must apply before it serves.
     pub first_height: Option<u64>,
     /// The registry's epoch when this node first heard of its term.
@@ -88,14 +87,6 @@ pub(crate) struct Knowledge {
     /// The newest term heard of, and the height in its chain that a majority has stored.
     pub stored: (u64, u64),
     pub time: Reckoning,
-}
-
-struct Objection {
-    seen: Mark,
-    /// The admins that this node knew then, if they are what the registry lacks.
-    line: Vec<Succession>,
-    /// Whether a founding in the registry's view has given it up.
-    is_void: bool,
 }
 
 /// What a node knew when a round started. The answer cannot be behind any of it.
@@ -149,12 +140,10 @@ impl Knowledge {
             file_key,
             node: setup.node,
             registry: setup.root.registry,
-            rolled_back: None,
-            objection: None,
+            trust: Trust::Following,
             abandoned: 0..0,
             is_astray: false,
             served_since_ms: None,
-            is_disputed: false,
             first_height: None,
             term_epoch: 0,
             head_term: 0,
@@ -208,9 +197,9 @@ impl Knowledge {
             tracing::error!(
                 known = ?self.genesis,
                 said = ?view.secret,
-                "the registry does not have this node's master secret: see docs/recovery.md"
+                "the registry does not have this node's master secret: see docs/operate/recovery.md"
             );
-            self.rolled_back = self.rolled_back.max(Some(view.era));
+            self.trust.refuse(view.era);
         }
         is_admitted
     }
@@ -265,16 +254,21 @@ impl Knowledge {
         self.newest_view().map(|it| it.view.mark())
     }
 
-    pub fn is_rolled_back(&self) -> bool {
-        self.rolled_back.is_some()
+    pub fn trust(&self) -> &Trust {
+        &self.trust
     }
 
-    pub fn is_stranger(&self) -> bool {
-        self.objection.as_ref().is_some_and(|it| it.is_void)
+    /// Whether the registry's last word was that another node has objected.
+    pub fn note_dispute(&mut self, is_disputed: bool) {
+        self.trust.hear(is_disputed);
+    }
+
+    pub fn is_rolled_back(&self) -> bool {
+        self.trust.caught_in().is_some()
     }
 
     pub fn objection(&self) -> Option<Mark> {
-        (self.objection.as_ref()).map(|it| it.seen.dated(self.served_since_ms))
+        (self.trust.objection()).map(|it| it.seen.dated(self.served_since_ms))
     }
 
     /// For a node without a slot, which leaves the check to the registry.
@@ -299,7 +293,7 @@ impl Knowledge {
 
     /// † Gives a registry that was caught out a new hearing once it has its true disks again. Only branches can show that.
     pub fn reconsider(&mut self, stamp: &Stamp, update: Option<&ViewUpdate>, own: &View) {
-        let Some(objection) = &mut self.objection else {
+        let Some((era, objection)) = self.trust.caught_in().zip(self.trust.objection()) else {
             return;
         };
         let offered = match update {
@@ -310,11 +304,13 @@ impl Knowledge {
             return;
         }
         let seen = objection.seen.dated(self.served_since_ms);
-        objection.is_void = offered.is_stranger(&self.node, &seen, &objection.line);
+        let is_given_up = offered.is_stranger(&self.node, &seen, &objection.line);
         let has_it = !stamp.mark().is_behind(&seen) && !offered.has_dropped(&seen);
-        if has_it && !objection.is_void && self.genesis.admits(&offered.secret) {
+        if has_it && !is_given_up && self.genesis.admits(&offered.secret) {
             tracing::info!(?seen, "the registry has again what it had forgotten");
-            (self.rolled_back, self.objection) = (None, None);
+            self.trust = Trust::Following;
+        } else {
+            self.trust.object(era, objection.clone(), is_given_up);
         }
     }
 
@@ -324,18 +320,11 @@ impl Knowledge {
             return false;
         }
         if let Some(seen) = self.marks(known).find(|seen| stamp.mark().is_behind(seen)) {
-            let (line, is_void) = (Vec::new(), self.is_stranger());
-            self.object(
-                stamp.era,
-                Objection {
-                    seen,
-                    line,
-                    is_void,
-                },
-            );
+            let (line, is_given_up) = (Vec::new(), matches!(self.trust, Trust::Stranger { .. }));
+            self.object(stamp.era, Objection { seen, line }, is_given_up);
         }
-        if self.rolled_back.take_if(|era| stamp.era > *era).is_some() {
-            self.objection = None;
+        if self.trust.caught_in().is_some_and(|era| stamp.era > era) {
+            self.trust = Trust::Following;
         }
         !self.is_rolled_back()
     }
@@ -400,18 +389,11 @@ impl Knowledge {
 
     /// A joiner that refuses loses its slot, and may get no further view to tell that it is a stranger.
     fn object_to(&mut self, view: &View, seen: Mark, line: Vec<Succession>) {
-        let is_void = view.is_stranger(&self.node, &seen.dated(self.served_since_ms), &line);
-        self.object(
-            view.era,
-            Objection {
-                seen,
-                line,
-                is_void,
-            },
-        );
+        let is_given_up = view.is_stranger(&self.node, &seen.dated(self.served_since_ms), &line);
+        self.object(view.era, Objection { seen, line }, is_given_up);
     }
 
-    fn object(&mut self, era: u32, objection: Objection) {
+    fn object(&mut self, era: u32, objection: Objection, is_given_up: bool) {
         if !self.is_rolled_back() {
             tracing::error!(
                 era,
@@ -419,8 +401,7 @@ impl Knowledge {
                 "the registry has been rolled back, or has given up this node's history"
             );
         }
-        self.rolled_back = self.rolled_back.max(Some(era));
-        self.objection = Some(objection);
+        self.trust.object(era, objection, is_given_up);
     }
 
     /// Returns the view that `update` leads to, if that is newer than this node's and truly sealed.
@@ -449,7 +430,7 @@ impl Knowledge {
                 is_sealed,
                 "the registry has been rolled back"
             );
-            self.rolled_back = self.rolled_back.max(Some(signed.view.era));
+            self.trust.refuse(signed.view.era);
             return None;
         }
         if !self.check_genesis(&signed.view) {
@@ -472,7 +453,7 @@ impl Knowledge {
         {
             self.abandoned = first.epoch..own.epoch + 1;
             if self.objects_with_a_probation() && self.genesis.admits(&new.secret) {
-                (self.rolled_back, self.objection) = (None, None);
+                self.trust = Trust::Following;
             }
         }
     }
@@ -485,7 +466,7 @@ impl Knowledge {
 
     /// Only a whole view can show whether that is worth telling.
     pub fn objects_with_a_probation(&self) -> bool {
-        (self.probation().zip(self.objection.as_ref()))
+        (self.probation().zip(self.trust.objection()))
             .is_some_and(|((own, first), it)| (first.epoch..=own.epoch).contains(&it.seen.epoch))
     }
 

@@ -4,22 +4,26 @@
 
 mod certify;
 mod delegates;
+mod grounds;
 mod logbook;
 mod loss;
 mod outlook;
 mod receipts;
 mod revocations;
 mod rosters;
+mod sentences;
 mod settings;
 mod status;
 #[deny(clippy::wildcard_enum_match_arm)]
 mod tenures;
 mod terms;
+mod worded;
 
 use std::{collections::BTreeSet, fmt};
 
 pub use certify::Certify;
 pub use delegates::{Lineup, Member, Members};
+pub use grounds::{Denial, Obstacle};
 use kedge_core::{
     attest::{Issuer, Platform},
     audit::{AuditHead, AuditKey},
@@ -48,24 +52,13 @@ pub use status::{
 };
 pub use tenures::{Tenure, TenureEnd, Tenures};
 pub(crate) use terms::{Delegates, When};
+pub use worded::Worded;
 
-/// What an order is pending for when [`Call::Insist`] can help.
-pub const NOT_TAKEN_UP: &str = "the sequencer has not yet taken it up";
 /// Follows the advice to start them.
 pub const LOST_WITNESSES: &str =
     "or if two are lost for good, run `kedge witness remove --accept-loss`";
-/// Ends what a recovery waits for when only time has to pass.
-pub const GOES_ON_SOON: &str = "the recovery will go on without in a moment";
-/// Begins a refusal that goes by what one replica sees now. A copy of the order that was passed on earlier may still be carried out.
-pub const FOR_NOW: &str = "for now, ";
-/// A replica says so by its own state, which may be behind.
-pub const NO_ADMIN: &str =
-    "this key is not one of the cluster's admins, nor a delegate for this: use another profile";
 /// To heirs without a receipt.
 pub const NOT_IN_OFFICE: &str = "the `admin set` that names this key has not been carried out here: have a present admin finish it, or if the cluster has gone back, use another admin's logbook file or run `kedge recover` first";
-/// Begins what a recovery waits for when the wrong admins have signed it.
-pub(crate) const NEWER_ADMINS: &str =
-    "the key nodes know of newer admins, or other admins, than those who signed";
 pub(crate) const OVERTAKEN: &str =
     "a later `kedge recover` has taken this one's place: run it again if it is still wanted";
 pub const CHANGED_SINCE: &str = "what this proposal would change has changed since it was made: \
@@ -180,9 +173,9 @@ pub enum Answer {
         receipts: Receipts,
     },
     /// The cause and the next step. Nothing was changed.
-    Refused(String),
+    Refused(Worded<Denial>),
     /// What the order waits for. It may still be carried out.
-    Pending(String),
+    Pending(Worded<Obstacle>),
     Audit(Vec<Trail>),
     /// A recovery that may accept a loss has found this one, and waits for an order that names it.
     WouldLose(Loss),

@@ -15,6 +15,7 @@ fn each_command_of_an_earlier_release_does_what_it_did_there() {
         include_str!("../tests/releases/0.4.0.txt"),
         include_str!("../tests/releases/0.5.0.txt"),
         include_str!("../tests/releases/0.6.0.txt"),
+        include_str!("../tests/releases/0.7.0.txt"),
     ];
     for line in releases.into_iter().flat_map(str::lines) {
         let [name, before, command, after] = Vec::from_iter(line.split(' '))[..] else {

@@ -28,8 +28,8 @@ pub(crate) use shelf::Shelf;
 use crate::{
     Clock, Output, Registry, SlowAnswer, SlowReply,
     admin::{
-        Action, Answer, Call, Delegates, FOR_NOW, Footing, Loss, NO_ADMIN, NOT_IN_OFFICE,
-        NOT_TAKEN_UP, OVERTAKEN, Order, Receipts, Recover, Reply, Request, Rosters, Session, Trail,
+        Action, Answer, Call, Delegates, Denial, Footing, Loss, NOT_IN_OFFICE, OVERTAKEN, Obstacle,
+        Order, Receipts, Recover, Reply, Request, Rosters, Session, Trail, Worded,
     },
     candidate::{Lineage, MAX_SLOTS},
     message::Errand,
@@ -172,7 +172,7 @@ impl Registry {
         from: IncarnationId,
         session: &Session,
         call: Call,
-    ) -> Result<Wish, String> {
+    ) -> Result<Wish, Worded<Denial>> {
         // Former admins must leave room for the present ones' calls.
         if let Call::Saved(epoch) = call
             && self.desk.calls.len() < MAX_CALLS / 2
@@ -184,7 +184,7 @@ impl Registry {
             && !self.is_delegated(from, session, &call)
             && !self.repeats_own_order(from, session, &call)
         {
-            return Err(NO_ADMIN.into());
+            return Err(self.worded(Denial::NoAdmin));
         }
         let insists = matches!(call, Call::Insist(_));
         let (endorsed, rosters) = match call {
@@ -351,7 +351,7 @@ impl Registry {
         let is_late = self.now() >= call.until;
         // A replica that was held back has taken the call by an old state.
         if is_confirmed && !self.is_still_entitled(call) {
-            return Some(now(Answer::Refused(NO_ADMIN.into())));
+            return Some(now(Answer::Refused(self.worded(Denial::NoAdmin))));
         }
         if is_confirmed && self.acts_before_office(call) {
             return Some(now(Answer::Refused(NOT_IN_OFFICE.into())));
@@ -530,7 +530,7 @@ impl Registry {
         let is_recovery = matches!(order.signed.order.action, Action::Recover(_));
         if let Some(record) = state.record_of(&order.hash) {
             return match &record.refusal {
-                Some(why) => Some(Answer::Refused(why.clone())),
+                Some(why) => Some(Answer::Refused(why.clone().into())),
                 None if let Some(loss) = self.loss_for(&order.signed.order) => {
                     Some(Answer::WouldLose(loss))
                 }
@@ -545,7 +545,7 @@ impl Registry {
                     // † A repeat gets a certificate from today's root, so it needs today's leave.
                     Some(match order.signed.check_signers(&state.view.policy) {
                         Ok(()) => Answer::MayCertify(Box::new(certify.clone()), secret),
-                        Err(why) => Answer::Refused(why),
+                        Err(why) => Answer::Refused(why.into()),
                     })
                 }
                 // No wait would end, since only the order under way can accept a loss.
@@ -579,13 +579,13 @@ impl Registry {
         let checked =
             (state.foretell(&order.signed)).and_then(|_| order.signed.order.check_has_basis());
         if let Err(why) = checked {
-            return Some(Answer::Refused(why));
+            return Some(Answer::Refused(why.into()));
         }
         if let (Action::SetWitnesses(members), false) =
             (&order.signed.order.action, order.is_on_its_way)
         {
             if let Err(why) = self.try_witnesses(members) {
-                return Some(Answer::Refused(format!("{FOR_NOW}{why}")));
+                return Some(Answer::Refused(self.worded(Denial::ForNow { why })));
             }
             // A wrong id or address would stop all writes.
             if !self.silent_among(members.iter()).is_empty() {
@@ -603,7 +603,8 @@ impl Registry {
         order.is_on_its_way &= among == order.signed.spared_among;
         if let Err(why) = checked {
             // † The log does not make these checks, so it would carry out what was refused.
-            return (!order.is_on_its_way).then(|| Answer::Refused(format!("{FOR_NOW}{why}")));
+            return (!order.is_on_its_way)
+                .then(|| Answer::Refused(self.worded(Denial::ForNow { why })));
         }
         if !is_recovery && !self.state().defers(&order.signed.order.action) {
             self.submit(order, RESEND_AFTER);
@@ -653,7 +654,7 @@ impl Registry {
         }
     }
 
-    fn obstacle_to(&self, order: &Pending) -> String {
+    fn obstacle_to(&self, order: &Pending) -> Worded<Obstacle> {
         match self.state().record_of(&order.hash) {
             Some(_) if self.awaits_removal(order) => AWAITS_REMOVAL.into(),
             Some(it)
@@ -661,9 +662,9 @@ impl Registry {
                     && self.is_unwitnessed(order)
                     && self.state().is_judged(it.epoch) =>
             {
-                self.wait_for_witnesses()
+                self.wait_for_witnesses().into()
             }
-            Some(_) if self.state().is_open() => NOT_TAKEN_UP.into(),
+            Some(_) if self.state().is_open() => self.worded(Obstacle::NotTakenUp),
             None if self.awaits_recovery(order) => BEFORE_GENESIS.into(),
             None if self.state().defers(&order.signed.order.action) => ON_PROBATION.into(),
             None if let Action::SetWitnesses(members) = &order.signed.order.action
@@ -672,15 +673,22 @@ impl Registry {
                 format!(
                     "no witness with that id answers at {}: start it, and check its id, its address and its trust root",
                     silent.join(" or ")
-                )
+                ).into()
             }
             _ => self.obstacle(),
         }
     }
 
-    fn obstacle(&self) -> String {
-        (self.blocked().or_else(|| self.recovery_progress()))
-            .unwrap_or_else(|| "a majority of the registry has not answered yet".into())
+    fn obstacle(&self) -> Worded<Obstacle> {
+        (self
+            .blocked()
+            .map(Worded::from)
+            .or_else(|| self.recovery_progress()))
+        .unwrap_or_else(|| "a majority of the registry has not answered yet".into())
+    }
+
+    fn worded<T: std::fmt::Display>(&self, meaning: T) -> Worded<T> {
+        Worded::new(meaning, self.view().format)
     }
 
     /// Names stay out of the log. The hash shows later that a fetched record is the true one.

@@ -1,7 +1,7 @@
 //! A replica whose state is older than any format that is served: it is *held* until the admins order the migration.
 //!
 //! It serves nothing, but takes part in its group, whose log may hold a raise that its own lacks. No such group
-//! commits a command before the order, so the earlier release can still run. `docs/formats.md` has the steps.
+//! commits a command before the order, so the earlier release can still run. `docs/reference/formats.md` has the steps.
 
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::{
     Clock, Output, Registry,
-    admin::{Action, Answer, Call, NO_ADMIN, Order, Reply, Request, Session, Status},
+    admin::{Action, Answer, Call, Denial, Order, Reply, Request, Session, Status, Worded},
     lead::new_branch,
     state::{Command, SignedOrder, State},
 };
@@ -74,6 +74,7 @@ pub trait Held {
             actions: self.action_count(),
             stamp: self.stamp(status.replica),
             blocked: Some(HELD.into()),
+            called: None,
             view,
             ..status
         }
@@ -92,13 +93,13 @@ pub trait Held {
             Call::Status if is_admin(self.view(), from, &request.session, trust) => {
                 Answer::Status(Box::new(self.status(status)))
             }
-            Call::Status => Answer::Refused(NO_ADMIN.into()),
+            Call::Status => Answer::Refused(Worded::new(Denial::NoAdmin, self.view().format)),
             Call::Order(order) => match self.check_order(&order, trust) {
                 Ok(()) => {
                     let answer = Answer::Pending("the registry is starting".into());
                     return (answer, Some(*order));
                 }
-                Err(why) => Answer::Refused(why),
+                Err(why) => Answer::Refused(why.into()),
             },
             _ => Answer::Refused(HELD.into()),
         };

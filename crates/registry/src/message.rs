@@ -13,7 +13,7 @@ use kedge_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    admin::{Loss, Outsider, ReplicaStatus},
+    admin::{Loss, Obstacle, Outsider, ReplicaStatus, Worded},
     candidate::Candidate,
     state::{Carry, SignedOrder},
 };
@@ -69,7 +69,7 @@ pub(crate) struct Gossip {
     pub candidates: Vec<Candidate>,
     pub outsiders: Vec<Outsider>,
     /// From the leader: what a recovery waits for.
-    pub recovery: Option<String>,
+    pub recovery: Option<Worded<Obstacle>>,
     /// From the leader: an attempt at recovery, and the loss for which it needs the admins' word.
     #[serde(with = "since_2")]
     pub loss: Option<(Nonce, Loss)>,

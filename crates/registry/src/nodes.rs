@@ -5,6 +5,7 @@ mod stands;
 mod updates;
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -247,6 +248,7 @@ impl Registry {
         // † Until those writes are anchored again, a read could miss one that was acknowledged.
         let may_read = self.census.lets_read(state);
         let (census, outputs) = (&self.census, &mut self.outputs);
+        let remembered = LazyCell::new(|| census.graph.remembered(state));
         self.nodes.stuck.retain(|from, id| {
             let Some(seat) = census.seated.get(from).map(|it| it.seat) else {
                 return false;
@@ -255,6 +257,7 @@ impl Registry {
             match reach.filter(|_| is_era_stored) {
                 Some(mut reach) => {
                     reach.is_for_keys_only |= !may_read;
+                    reach.remembered = *remembered;
                     outputs.push_back(Output::ToNode(*from, ToNode::Reach(reach)))
                 }
                 None => return census.graph.is_stuck(seat),

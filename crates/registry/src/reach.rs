@@ -4,10 +4,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
     branches::are_near,
+    log::Head,
     seats::{Seat, Seats},
     session::{Links, Reach},
     view::{SlotState, View},
 };
+
+use crate::state::State;
 
 /// Three reports. With the age of the links in one, this stays within what a node allows for.
 const COUNTS_FOR: Duration = Duration::from_secs(1);
@@ -99,7 +102,25 @@ impl Graph {
             id,
             seats: self.core.clone(),
             is_for_keys_only,
+            remembered: None,
         })
+    }
+
+    /// The last head that most have heard of. Carried blocks can move it faster than they report.
+    pub fn remembered(&self, state: &State) -> Option<Head> {
+        let is_remembered = |head: &Head| self.do_most_remember(head.height, &state.view);
+        Some(state.head).filter(is_remembered).or_else(|| {
+            let count = state.carried.partition_point(|it| is_remembered(&it.head));
+            Some(state.carried[count.checked_sub(1)?].head)
+        })
+    }
+
+    /// Only reports from the present branch are kept, and its heads are one chain.
+    fn do_most_remember(&self, height: u64, view: &View) -> bool {
+        // † A roll call that is skipped has still heard one of any majority, which objects if the head has gone back.
+        let remembers = |links: &Links| links.remembered.is_some_and(|it| it.height >= height);
+        let seats = self.stuck.iter().filter(|(_, (it, _))| remembers(it));
+        is_majority(&seats.map(|(&seat, _)| seat).collect(), view)
     }
 
     /// Those that have had answers from over half as many peers as the best of them.

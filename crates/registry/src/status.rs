@@ -11,8 +11,8 @@ use kedge_core::{
 use crate::{
     Registry,
     admin::{
-        AuthorityStatus, Margin, NodeStatus, Outsider, Removal, ReplicaProcess, ReplicaStatus,
-        Status,
+        AuthorityStatus, Margin, NodeStatus, Obstacle, Outsider, Removal, ReplicaProcess,
+        ReplicaStatus, Status, Worded,
     },
     census::Seated,
 };
@@ -36,7 +36,7 @@ impl Registry {
         let state = self.state();
         let outsiders = self.census.outsiders.values();
         let group = self.group.status();
-        Status {
+        let status = Status {
             cut_replicas: cut_pairs(&group.processes),
             stalled_replicas: self.stalled(&group.processes),
             replicas_without_note: self.without_note(&group.processes),
@@ -50,10 +50,8 @@ impl Registry {
             anchor_age_ms: self.census.anchored_at.map(|at| self.age_ms(at)),
             leader: self.group.leader().map(|peer| peer.slot),
             replicas: self.replicas(),
-            blocked: match confirmed {
-                true => Status::blocked_by(&self.census.holding_up(state, self.now())),
-                false => self.blocked(),
-            },
+            blocked: self.blocked().filter(|_| !confirmed),
+            called: None,
             nodes: (state.view.slots.values())
                 .map(|slot| self.node(slot))
                 .collect(),
@@ -84,6 +82,10 @@ impl Registry {
                     age_ms: self.age_ms(at),
                 })
                 .collect(),
+        };
+        match confirmed {
+            true => status.awaiting(self.census.holding_up(state, self.now())),
+            false => status,
         }
     }
 
@@ -122,7 +124,7 @@ impl Registry {
         self.group.status().blocked.map(|why| why.to_string())
     }
 
-    pub(crate) fn recovery_progress(&self) -> Option<String> {
+    pub(crate) fn recovery_progress(&self) -> Option<Worded<Obstacle>> {
         let state = self.state();
         if state.recovery.is_some() {
             let note = self.recovery_note.clone();

@@ -12,12 +12,13 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use kedge_core::{
     crypto::SigningKey,
+    format::Format,
     ids::{ClusterId, PublicKey},
     trust::{Succession, TrustRoot},
     wire,
 };
 use kedge_net::{Badge, BootKey, Connection, Endpoint, LinkError, MAX_FRAME_BYTES, Role};
-use kedge_registry::admin::{Answer, Call, NO_ADMIN, Receipts, Reply, Request, Session};
+use kedge_registry::admin::{Answer, Call, Denial, Receipts, Reply, Request, Session, Worded};
 use parking_lot::Mutex;
 
 use crate::{
@@ -146,7 +147,7 @@ impl Admin {
             let question = async move {
                 match exchange.await? {
                     // This replica may have missed the order that named the key, so any other answer is better.
-                    (_, Answer::Refused(why)) if why == NO_ADMIN => {
+                    (_, Answer::Refused(why)) if why.denial() == Some(Denial::NoAdmin) => {
                         is_unknown.store(true, Relaxed);
                         bail!(why)
                     }
@@ -163,12 +164,16 @@ impl Admin {
         };
         let answer = ask_each(questions, stagger, conclusive).await;
         if answer.is_err() && is_unknown.load(Relaxed) {
-            return Ok(Answer::Refused(NO_ADMIN.into()));
+            return Ok(no_admin());
         }
         let answer = answer.map_err(|failures| Unreachable(failures.to_string()))?;
         *self.links.best.lock() = conclusive(&answer).then_some(answer.0);
         Ok(answer.1)
     }
+}
+
+fn no_admin() -> Answer {
+    Answer::Refused(Worded::new(Denial::NoAdmin, Format::NEWEST))
 }
 
 impl Links {
@@ -190,7 +195,7 @@ impl Links {
             wanted.is_none_or(|wanted| wanted == slot),
             "it is slot {slot}"
         );
-        let mut answer = Answer::Refused(NO_ADMIN.into());
+        let mut answer = no_admin();
         for line in &self.lines {
             let (id, call, mut session) = (0, call.clone(), link.session.clone());
             session.successions.clone_from(line);
@@ -200,7 +205,7 @@ impl Links {
             link.connection.send(request.into()).await?;
             let reply: Reply = wire::decode(&link.connection.receive(MAX_FRAME_BYTES).await?)?;
             answer = reply.answer;
-            if !matches!(&answer, Answer::Refused(it) if it == NO_ADMIN) {
+            if !matches!(&answer, Answer::Refused(it) if it.denial() == Some(Denial::NoAdmin)) {
                 break;
             }
         }

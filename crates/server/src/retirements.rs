@@ -105,7 +105,7 @@ pub(crate) fn refuse_the_retired(evidence: &Evidence, memory: &Memory) -> Result
     let has_left = (memory.registry()).is_some_and(|it| it.roots.former_replicas.contains(&node));
     // That list has revoked key nodes too, which may be restored.
     match has_left && platform.role != Role::Node {
-        true => Err("this replica has lost its slot: start its successor, or see \"Replace a replica\" in docs/runbook.md".into()),
+        true => Err("this replica has lost its slot: start its successor, or see \"Replace a replica\" in docs/operate/runbook.md".into()),
         false => Ok(()),
     }
 }

@@ -8,7 +8,7 @@ use kedge_core::{
     wire,
 };
 use kedge_net::{Badge, BootKey, Charge, Endpoint, Inbox, Network, Peer};
-use kedge_registry::admin::{Answer, Call, Reply, Request};
+use kedge_registry::admin::{Answer, Call, Denial, Reply, Request};
 use kedge_server::admin::Admin;
 use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
 
@@ -88,7 +88,7 @@ async fn calls_at_once_each_get_their_own_answer() {
     tokio::spawn(async move {
         while let Some(first) = callers.recv().await {
             for (caller, Request { id, call, .. }) in [callers.recv().await.unwrap(), first] {
-                let answer = Answer::Refused(format!("{call:?}"));
+                let answer = Answer::Refused(format!("{call:?}").into());
                 network.reply(caller.id, wire::encode(&Reply { id, answer }).into());
             }
         }
@@ -96,7 +96,7 @@ async fn calls_at_once_each_get_their_own_answer() {
     let admin = Admin::new(&root, vec![address], &key, Vec::new());
     let is_own = async |call: Call| {
         let answer = admin.call(call.clone()).await.unwrap();
-        matches!(answer, Answer::Refused(why) if why == format!("{call:?}"))
+        matches!(answer, Answer::Refused(why) if *why == format!("{call:?}"))
     };
     for _ in 0..2 {
         let both = tokio::join!(is_own(Call::Status), is_own(Call::Actions));
@@ -108,7 +108,7 @@ async fn calls_at_once_each_get_their_own_answer() {
 async fn a_replica_that_does_not_know_the_key_has_the_last_word_only_if_no_other_answers() {
     let (key, root) = cluster();
     let mut addresses = Vec::new();
-    for (slot, why) in [(0, kedge_registry::admin::NO_ADMIN), (1, "judged")] {
+    for (slot, why) in [(0, Denial::NoAdmin.to_string()), (1, "judged".into())] {
         let boot = BootKey::generate();
         let incarnation = boot.id();
         let badge = Badge::Replica(key.sign(&root.cluster(), ReplicaPass { slot, incarnation }));
@@ -125,7 +125,7 @@ async fn a_replica_that_does_not_know_the_key_has_the_last_word_only_if_no_other
         );
         tokio::spawn(async move {
             while let Some((caller, _)) = callers.recv().await {
-                let answer = Answer::Refused(why.into());
+                let answer = Answer::Refused(why.clone().into());
                 network.reply(caller.id, wire::encode(&Reply { id: 0, answer }).into());
             }
         });

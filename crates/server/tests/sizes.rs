@@ -1,5 +1,5 @@
 //! The largest of what is stored or sent, under the documented limits, against what must take it.
-//! `docs/storage.md` lists them all, with the tests of the others.
+//! `docs/internals/storage.md` lists them all, with the tests of the others.
 
 use std::sync::Arc;
 

@@ -3,7 +3,7 @@
 //! An interface makes a [`Client`] of each caller, runs its connection in that app's line of [`turns`],
 //! and calls [`Client::answer`] for each request. That admits it (`account`, `shares`), waits for a
 //! confirm if it needs one (`rounds`), has the node's gate authorize and answer it, and audits it.
-//! `docs/sharing.md` lists all that apps share, and each app's part of it.
+//! `docs/operate/quotas.md` lists all that apps share, and each app's part of it.
 
 mod account;
 mod allowance;

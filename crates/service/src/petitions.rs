@@ -1,5 +1,8 @@
 //! Carries [petitions](kedge_core::login) to the registry. They come from anyone and are sealed, so
 //! they are shared out by address.
+//!
+//! Invariant: one that leaves has time left for its ruling. Otherwise the last of a long line would all leave just
+//! before their end, and keep the replicas busy with rulings that reach nobody.
 
 use std::{
     collections::HashMap,
@@ -12,7 +15,7 @@ use std::{
 };
 
 use kedge_core::{
-    error::Error,
+    error::{Code, Error},
     login::{MAX_MESSAGE_BYTES, Petition, Ruling},
     status::Refusal,
     wire,
@@ -20,7 +23,7 @@ use kedge_core::{
 use kedge_node::Request;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Semaphore, oneshot},
+    sync::{Semaphore, SemaphorePermit, oneshot},
     time::timeout,
 };
 
@@ -33,6 +36,9 @@ const AT_ONCE_AN_ADDRESS: usize = 32;
 const BYTES_A_PLACE: usize = 4 << 10;
 const _: () = assert!(MAX_MESSAGE_BYTES / BYTES_A_PLACE < AT_ONCE_AN_ADDRESS);
 const PATIENCE: Duration = Duration::from_secs(2);
+/// For one of its address's places, and then for one of the node's. While those are full the replicas are the limit, so it is
+/// refused before its client would have another node carry it too.
+const LONGEST_WAITS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(300));
 
 /// Whose places a petition takes.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -78,6 +84,16 @@ impl Petitions {
     }
 }
 
+async fn take(
+    places: &Semaphore,
+    count: u32,
+    patience: Duration,
+) -> Result<SemaphorePermit<'_>, Error> {
+    let taken = timeout(patience, places.acquire_many(count)).await;
+    let busy = || Error::new(Code::Overloaded, "this node has too many logins; try again");
+    taken.ok().and_then(Result::ok).ok_or_else(busy)
+}
+
 /// Forgets a petition however its wait ends.
 struct Waiting<'a>(&'a Petitions, u64);
 
@@ -112,8 +128,8 @@ impl Service {
         let (petitions, own) = (&self.petitions, self.petitions.places_of(from));
         let count = 1 + (wire::encode(&petition).len() / BYTES_A_PLACE) as u32;
         let _places = (
-            own.acquire_many(count).await,
-            petitions.places.acquire_many(count).await,
+            take(&own, count, LONGEST_WAITS.0).await?,
+            take(&petitions.places, count, LONGEST_WAITS.1).await?,
         );
         let (waiter, ruling) = oneshot::channel();
         let waiting = Waiting(petitions, petitions.next_id.fetch_add(1, Relaxed));

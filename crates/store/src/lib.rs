@@ -1,5 +1,5 @@
 //! A key node's storage: an encrypted log of blocks on disk, and an index of every record in memory.
-//! `docs/storage.md` describes the files and the copy.
+//! `docs/internals/storage.md` describes the files and the copy.
 //!
 //! The disk is hostile, so it is only a cache. Whatever it holds, a [`Reader`] answers from the state
 //! whose digest is in [`Store::applied`]'s header, or fails. Whether that header is the newest is

@@ -1,6 +1,6 @@
 //! A witness, without I/O. It keeps one [`Record`], which only rises, and tells it to whoever asks.
 //!
-//! It judges nothing: the registry compares the record with its own state. `docs/witnesses.md` has the rules.
+//! It judges nothing: the registry compares the record with its own state. `docs/operate/witnesses.md` has the rules.
 
 pub mod file;
 mod record;

@@ -23,7 +23,7 @@ pub struct Rank {
     pub index: u64,
 }
 
-/// The last block with a write.
+/// A block, and the highest version up to there.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Written {
     pub block: Mark,
@@ -34,7 +34,10 @@ pub struct Written {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
     pub rank: Rank,
+    /// The last block with a write.
     pub written: Written,
+    /// Where its last few cold starts went on from, newest first. Older disks know none of their branches.
+    pub restarts: Vec<Written>,
     /// The era and the epoch of the last order or recovery.
     pub ordered: (u32, u64),
     /// How many entries the admin log has.
@@ -43,6 +46,10 @@ pub struct Note {
     /// The hash of the admin set, and a key of it for people to know it by.
     pub admins: (Hash, PublicKey),
     pub witnesses: Witnesses,
+}
+
+impl Note {
+    pub const MAX_RESTARTS: usize = 4;
 }
 
 impl Statement for Note {

@@ -16,16 +16,18 @@ fn claim(number: u64) -> Claim {
 fn note(number: u64, index: u64) -> Request {
     let (id, address) = (Default::default(), "a".repeat(128));
     let members = vec![witnesses::Witness { id, address }; 3];
+    let written = Written {
+        block: Mark::of_epoch(u32::MAX, u64::MAX),
+        version: u64::MAX,
+    };
     let note = Note {
         rank: Rank {
             claim: claim(number),
             term: u64::MAX,
             index,
         },
-        written: Written {
-            block: Mark::of_epoch(u32::MAX, u64::MAX),
-            version: u64::MAX,
-        },
+        written,
+        restarts: vec![written; Note::MAX_RESTARTS],
         ordered: (u32::MAX, u64::MAX),
         actions: u64::MAX,
         founding: u64::MAX,

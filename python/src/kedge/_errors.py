@@ -46,7 +46,7 @@ class Unavailable(KedgeError):
 
 
 class OutcomeUnknown(KedgeError):
-    """The write may have been applied. Read the secret to see."""
+    """The write may have been applied. Repeat it only with its key or a condition."""
 
 
 _BY_CODE: dict[str, type[KedgeError]] = {

@@ -1,4 +1,4 @@
-"""Which server to ask next, and the connections to each: the recipe in docs/api.md."""
+"""Which server to ask next, and the connections to each: the recipe in docs/reference/api.md."""
 
 import random
 import re

@@ -1,4 +1,4 @@
-"""An admin who knows only which machines are off, and does what `kedge status` and docs/recovery.md say."""
+"""An admin who knows only which machines are off, and does what `kedge status` and docs/operate/recovery.md say."""
 
 import json
 import random

@@ -48,7 +48,7 @@ pub struct Record {
 pub enum ClientKind {
     Library,
     Plain,
-    /// Plain, and follows the recipe in `docs/api.md`.
+    /// Plain, and follows the recipe in `docs/reference/api.md`.
     Recipe,
     /// Plain, and behind `deploy/haproxy.cfg`.
     Proxied,

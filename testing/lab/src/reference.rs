@@ -1,7 +1,7 @@
 //! What every derived key must be, worked out without asking a server.
 //!
 //! The lab holds every platform's key, which a real host does not, so it can open the master secret on a node's
-//! disk. The derivation here follows `docs/derivation.md`, and shares no code or library with the servers'.
+//! disk. The derivation here follows `docs/reference/derivation.md`, and shares no code or library with the servers'.
 
 use std::path::Path;
 
@@ -99,7 +99,7 @@ mod tests {
 
     #[test]
     fn it_gives_the_published_vectors() {
-        let vectors = include_str!("../../../docs/derivation-vectors.json");
+        let vectors = include_str!("../../../docs/reference/derivation-vectors.json");
         let mut vectors: Vec<serde_json::Value> = serde_json::from_str(vectors).unwrap();
         vectors.retain(|vector| vector["length"] == KEY_BYTES);
         assert!(!vectors.is_empty());

@@ -24,6 +24,8 @@ pub enum Rule {
     AwaitStoredWrites,
     KeepTheMinimumsMajority,
     LowerMinimumIsStored,
+    /// A write that was read must be kept like one that was acknowledged.
+    ReadsAwaitAMajority,
     /// The last two are conditions of the guarantee, and no rules of the product.
     NoTwins,
     OnlyMembersOfThatMoment,
@@ -73,6 +75,7 @@ pub fn cases() -> Vec<Case> {
         needs(Rule::AwaitStoredWrites, three),
         needs(Rule::KeepTheMinimumsMajority, three),
         needs(Rule::LowerMinimumIsStored, three),
+        needs(Rule::ReadsAwaitAMajority, three),
         needs(Rule::NoTwins, three),
         needs(Rule::OnlyMembersOfThatMoment, size(4, 3, 2, 1)),
     ]
@@ -114,6 +117,11 @@ pub enum Step {
     /// A twin's part of a quorum is on no disk that comes back.
     Write {
         storers: Set,
+    },
+    /// The registry carries a write, and one node applies it. The `hearers` remember its anchor, and store nothing.
+    Carry {
+        node: u8,
+        hearers: Set,
     },
     Join {
         storers: Set,
@@ -173,6 +181,17 @@ impl Model for Roll {
         let mut next = state.clone();
         match step {
             Step::Write { storers } => next.anchor(storers, true),
+            Step::Carry { node, hearers } => {
+                next.anchor(Set::default().with(node), true);
+                for hearer in hearers.iter() {
+                    next.nodes[usize::from(hearer)].knows = next.registry.events;
+                }
+                next.registry.run_on = next.registry.run_on.union(hearers);
+                let is_known = hearers.is_majority_of(state.registry.members);
+                if !is_known && self.rules.on(Rule::ReadsAwaitAMajority) {
+                    next.acknowledged = state.acknowledged;
+                }
+            }
             Step::Join { storers, node } => {
                 next.anchor(storers.with(node), false);
                 next.registry.members = state.registry.members.with(node);
@@ -225,6 +244,11 @@ impl Roll {
             let subsets = of.intersection(followers).subsets();
             subsets.filter(move |it| it.is_majority_of(of))
         };
+        for node in members.intersection(followers).iter() {
+            let groups = quorums(members).filter(|it| it.has(node));
+            let groups = groups.chain([Set::default().with(node)]);
+            steps.extend(groups.map(|hearers| Step::Carry { node, hearers }));
+        }
         for storers in quorums(members) {
             steps.push(Step::Write { storers });
             let twins = storers.iter().filter(|_| !self.rules.on(Rule::NoTwins));

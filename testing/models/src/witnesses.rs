@@ -1,4 +1,4 @@
-//! Witnesses, held to the guarantee of `docs/witnesses.md`.
+//! Witnesses, held to the guarantee of `docs/operate/witnesses.md`.
 //!
 //! The registry's disks are one log, which goes back to a copy from any moment. Its history is a set of events: writes, accepted
 //! losses, and the replacement of a witness. The key nodes show a recovery either that log or their own newest.

@@ -229,7 +229,7 @@ impl World {
                 errand.order = None;
             }
             // As the refusal tells it to.
-            (Answer::Refused(why), action) if why == kedge_registry::admin::CHANGED_SINCE => {
+            (Answer::Refused(why), action) if &*why == kedge_registry::admin::CHANGED_SINCE => {
                 tracing::info!("the admin makes it again: {action}");
                 errand.order = None;
             }

@@ -84,7 +84,7 @@ fn lose_a_value_after(world: &mut World, wait: Duration) -> Checked<Vec<(Machine
     Ok(whole)
 }
 
-fn reads_junk(world: &mut World) -> Checked<bool> {
+pub(crate) fn reads_junk(world: &mut World) -> Checked<bool> {
     let number = world.begin(PROBE_CLIENT, Kind::Get("junk".into()), None);
     world.run_for(3 * SECOND)?;
     Ok(matches!(

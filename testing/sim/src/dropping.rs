@@ -1,6 +1,7 @@
 //! Most key nodes die or fall silent, after `kedge node minimum N --drop-silent`.
 
 mod clones;
+mod unstored;
 
 use std::time::Duration;
 
@@ -493,33 +494,49 @@ fn an_emptied_registry_does_not_recover_from_two_of_three_that_have_run_on() -> 
     Ok(())
 }
 
+/// Returns the six that were cut off and ousted, beside replicas that have gone back to before that.
+fn oust_during_a_cut(mut world: World, is_revoked: bool) -> Checked<(World, Vec<MachineId>)> {
+    let mut survivors = Vec::from_iter(world.nodes());
+    let victims = survivors.split_off(3);
+    world.befall(Fate::CutOff, &victims);
+    world.run_for(SECOND)?;
+    let old = copy_disks(&world, world.replicas());
+    let nodes = Vec::from_iter(victims.iter().map(|it| world.machines[*it].node));
+    match is_revoked {
+        true => (nodes.iter()).for_each(|it| world.order(Action::Revoke(Revocation::Node(*it)))),
+        false => world.order(Action::Remove(nodes)),
+    }
+    world.await_a_write(&survivors)?;
+    world.befall(Fate::Killed, &survivors);
+    (old.iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
+    world.run_for(SECOND)?;
+    Ok((world, victims))
+}
+
 /// With default settings. One admin's revocations oust members as well as the threshold's removal does.
 #[test]
 fn members_that_admins_ousted_during_a_cut_serve_nothing_under_old_replicas() -> Checked {
     for is_revoked in [false, true] {
-        let mut world = without_an_issuer(9)?;
-        let mut survivors = Vec::from_iter(world.nodes());
-        let victims = survivors.split_off(3);
-        world.befall(Fate::CutOff, &victims);
-        world.run_for(SECOND)?;
-        let old = copy_disks(&world, world.replicas());
-        let nodes = Vec::from_iter(victims.iter().map(|it| world.machines[*it].node));
-        match is_revoked {
-            true => {
-                (nodes.iter()).for_each(|it| world.order(Action::Revoke(Revocation::Node(*it))))
-            }
-            false => world.order(Action::Remove(nodes)),
-        }
-        world.await_a_write(&survivors)?;
-        world.befall(Fate::Killed, &survivors);
-        (old.iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
+        let (mut world, victims) = oust_during_a_cut(without_an_issuer(9)?, is_revoked)?;
+        // That is the next test.
         world.oracle.are_revocations_forgotten = true;
-        world.run_for(SECOND)?;
         world.revive(&victims);
         world.run_for(10 * SECOND)?;
         assert_eq!(world.ready_leader().unwrap().status().awaited().len(), 3);
     }
     Ok(())
+}
+
+/// A limit: no server that runs knows of their revocations.
+#[test]
+#[should_panic(expected = "gave the revoked")]
+fn known_issue_revoked_members_give_each_other_blocks_under_old_replicas() {
+    let mut world = without_an_issuer(9).unwrap();
+    world.befall(Fate::CutOff, &[world.nodes().end - 1]);
+    world.run_for(SECOND / 2).unwrap();
+    let (mut world, victims) = oust_during_a_cut(world, true).unwrap();
+    world.revive(&victims);
+    world.run_for(10 * SECOND).unwrap();
 }
 
 /// Six of nine, which would otherwise skip the roll call under old replicas.
@@ -549,26 +566,29 @@ fn lower_the_minimum_during_a_cut(seed: u64) -> Checked<(World, Vec<MachineId>, 
 
 #[test]
 fn a_minimum_that_was_lowered_during_a_cut_drops_no_majority() -> Checked {
-    let (mut world, victims, height) = lower_the_minimum_during_a_cut(0)?;
-    if world.oracle.history.head.height > height {
-        // The three have applied blocks that only the registry carried. That is the next test.
-        world.cut_back(height);
-        world.oracle.history.floor = 0;
-    }
-    world.revive(&victims);
-    world.run_for(10 * SECOND)?;
-    world.await_a_write(&victims).map(drop)
+    let (world, victims, height) = lower_the_minimum_during_a_cut(0)?;
+    go_on_without_carried_blocks(world, &victims, height)
 }
 
-/// A known issue: see docs/known-issues.md.
+/// The three may have applied blocks that only the registry carried. The six then put others in their place.
+fn go_on_without_carried_blocks(mut world: World, victims: &[MachineId], height: u64) -> Checked {
+    assert_eq!(world.oracle.history.floor, 0, "a client has seen a write");
+    world.cut_back(height);
+    world.revive(victims);
+    world.run_for(10 * SECOND)?;
+    world.await_a_write(victims).map(drop)
+}
+
 #[test]
-#[should_panic(expected = "is applied, and so was")]
-fn known_issue_a_write_that_was_only_read_is_undone_under_old_replicas() {
-    let mut deals = (0..30).map(|seed| lower_the_minimum_during_a_cut(seed).unwrap());
-    let was_read = deals.find(|it| it.0.oracle.history.floor > 0);
-    let (mut world, victims, _) = was_read.expect("no client has seen a write");
-    world.revive(&victims);
-    world.run_for(10 * SECOND).unwrap();
+fn no_read_shows_a_write_that_only_a_minority_has_applied() -> Checked {
+    let mut applied = 0;
+    for seed in 0..12 {
+        let (world, victims, height) = lower_the_minimum_during_a_cut(seed)?;
+        applied += usize::from(world.oracle.history.last_write() > 0);
+        go_on_without_carried_blocks(world, &victims, height)?;
+    }
+    assert!(applied > 0, "no deal had a carried write");
+    Ok(())
 }
 
 type Ousting = fn(&mut World, &[MachineId]) -> Checked;
@@ -744,7 +764,7 @@ fn return_beside_failed_disks(are_those_removed: bool) -> Checked {
     world.await_a_write(&all[2..4]).map(drop)
 }
 
-/// A known issue: see docs/known-issues.md.
+/// A known issue: see docs/reference/known-issues.md.
 #[test]
 #[should_panic(expected = "no write is done")]
 fn known_issue_dropped_members_cannot_return_beside_failed_disks() {

@@ -3,6 +3,8 @@
 mod demand;
 mod harm;
 mod roll;
+#[cfg(test)]
+mod scenes;
 
 use std::{hash::Hasher, time::Duration};
 

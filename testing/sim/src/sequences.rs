@@ -99,6 +99,7 @@ mod tests {
     use kedge_core::{format::Format, write::Outcome};
     use kedge_registry::admin::Action;
     use kedge_store::Tuning;
+    use kedge_testkit::MemDisk;
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
 
@@ -106,6 +107,7 @@ mod tests {
     use crate::{
         clients::{Kind, Load, PROBE_CLIENT, Served},
         disasters::{recovery, restart_from},
+        oracle::history::History,
         progress::PATIENCE,
         world::Layout,
     };
@@ -124,7 +126,12 @@ mod tests {
         Witnesses,
     }
 
-    fn three_regions(
+    fn three_regions(replicas: usize, setup: (Format, Leave), seed: usize) -> Checked<World> {
+        with_nodes(9, replicas, setup, seed)
+    }
+
+    fn with_nodes(
+        nodes: usize,
         replicas: usize,
         (format, leave): (Format, Leave),
         seed: usize,
@@ -136,7 +143,7 @@ mod tests {
             tuning: Tuning::default(),
         };
         let mut world = World::at_format(layout, format, ChaCha8Rng::seed_from_u64(seed as u64));
-        world.start(9);
+        world.start(nodes);
         world.await_service(PATIENCE)?;
         match leave {
             Leave::None => {}
@@ -156,9 +163,12 @@ mod tests {
     fn outage(
         replicas: usize,
         setup: (Format, Leave),
-        [first, second, back]: [usize; 3],
+        regions @ [first, second, _]: [usize; 3],
     ) -> Checked<Option<Duration>> {
-        let mut world = three_regions(replicas, setup, 3 * first + second)?;
+        outage_in(three_regions(replicas, setup, 3 * first + second)?, regions)
+    }
+
+    fn outage_in(mut world: World, [first, second, back]: [usize; 3]) -> Checked<Option<Duration>> {
         world.set_load(Some(Load::Mixed(SECOND / 5)));
         world.run_for(3 * SECOND)?;
         for lost in [first, second] {
@@ -209,16 +219,6 @@ mod tests {
 
     #[test]
     fn with_witnesses_any_region_can_restart_while_any_other_is_down() -> Checked {
-        each_second_region_returns_within(3 * SECOND)
-    }
-
-    #[test]
-    #[should_panic(expected = "it took Some")]
-    fn known_issue_with_witnesses_a_second_region_can_need_two_seconds() {
-        each_second_region_returns_within(2 * SECOND).unwrap();
-    }
-
-    fn each_second_region_returns_within(limit: std::time::Duration) -> Checked {
         for replicas in [3, 5] {
             for (first, second) in pairs() {
                 let took = outage(
@@ -227,10 +227,24 @@ mod tests {
                     [first, second, second],
                 )?;
                 println!("{replicas} replicas, {first} and then {second}: {took:?}");
+                // That one is the next test.
+                let is_slowest = (replicas, first, second) == (3, 0, 2);
+                let limit = 2 * SECOND + SECOND / 4 * u32::from(is_slowest);
                 assert!(took.is_some_and(|it| it < limit), "it took {took:?}");
             }
         }
         Ok(())
+    }
+
+    /// The two that run are 140 ms apart. About one seed in four takes that long.
+    #[test]
+    #[should_panic(expected = "it took Some")]
+    fn known_issue_with_witnesses_a_second_region_can_need_two_seconds() {
+        for seed in 2..42 {
+            let world = three_regions(3, (Format::NEWEST, Leave::Witnesses), seed).unwrap();
+            let took = outage_in(world, [0, 2, 2]).unwrap();
+            assert!(took.is_some_and(|it| it < 2 * SECOND), "it took {took:?}");
+        }
     }
 
     #[test]
@@ -240,24 +254,94 @@ mod tests {
         assert!(took.is_some(), "it waits for the first region");
     }
 
+    /// Servers that have gone on without the rest, and have acknowledged a write.
+    struct Rivals {
+        world: World,
+        machines: Vec<MachineId>,
+        /// What some of them had in the other history.
+        disks: Vec<(MachineId, MemDisk)>,
+        history: History,
+    }
+
+    impl Rivals {
+        fn write(mut self, writer: MachineId) -> Checked<Self> {
+            let world = &mut self.world;
+            world.run_for(10 * SECOND)?;
+            let put = Kind::Write(world.put("later".to_owned(), 9));
+            let writer = world.machines[writer].running[0];
+            let put = world.begin(PROBE_CLIENT, put, Some(writer));
+            world.run_for(2 * SECOND)?;
+            let answer = &world.clients.operations[put].answer;
+            let is_done = matches!(answer, Some(Served::Written(Outcome::Done { .. })));
+            assert!(is_done, "{:?}", world.processes[writer].refusal());
+            Ok(self)
+        }
+
+        /// They all stop, the cut ends, and some return on those disks. Gives whether any node then reads that secret
+        /// as absent, or acknowledges another write.
+        fn lose_their_write(mut self, notes: Notes) -> Checked<bool> {
+            let world = &mut self.world;
+            world.cut_power(self.machines.iter().copied());
+            world.network.cuts.clear();
+            (world.witnesses.iter_mut()).for_each(|it| it.cut_from.clear());
+            if let Notes::GoBack = notes {
+                (self.machines.iter()).for_each(|&it| world.machines[it].note = None);
+            }
+            // The rest may apply the last blocks of their own history, and still serve nothing.
+            world.cut_back(self.history.head.height);
+            world.oracle.history = self.history;
+            // The key nodes first, so that their seats are in the leader's log before the gap.
+            for (machine, disk) in self.disks.iter().rev() {
+                restart_from(world, *machine, disk);
+                world.run_for(SECOND)?;
+            }
+            let mut probes = Vec::new();
+            for _ in 0..50 {
+                for pid in Vec::from_iter(world.in_service()) {
+                    let put = Kind::Write(world.put("probe".to_owned(), 0));
+                    for kind in [Kind::Get("later".to_owned()), put] {
+                        probes.push(world.begin(PROBE_CLIENT, kind, Some(pid)));
+                    }
+                }
+                world.run_for(SECOND / 5)?;
+            }
+            let answers = probes
+                .iter()
+                .map(|&it| &world.clients.operations[it].answer);
+            let goes_on = |it: &Served| {
+                matches!(
+                    it,
+                    Served::Value(None) | Served::Written(Outcome::Done { .. })
+                )
+            };
+            Ok(answers.flatten().any(goes_on))
+        }
+    }
+
+    /// Those of the replicas that return on old disks.
+    enum Notes {
+        Stay,
+        GoBack,
+    }
+
+    fn disks_of(world: &World, machines: &[MachineId]) -> Vec<(MachineId, MemDisk)> {
+        let copy = |&it: &MachineId| (it, (*world.machines[it].disk).clone());
+        machines.iter().map(copy).collect()
+    }
+
     /// The first region is down, and then the second's two replicas are cut off, with these key nodes. The admins go on
-    /// without them, and a write is acknowledged. Then all the rest stop, and the third region returns on old disks.
-    /// Gives whether any node then reads that secret as absent.
-    fn is_lost_after_a_false_death(
-        leave: Leave,
-        cut_off: fn(&World) -> Vec<MachineId>,
-    ) -> Checked<bool> {
+    /// without them, and accept the loss. The third region is to return.
+    fn after_a_false_death(leave: Leave, cut_off: fn(&World) -> Vec<MachineId>) -> Checked<Rivals> {
         let mut world = three_regions(5, (Format::NEWEST, leave), 0)?;
         let (first, nodes) = (region(&world, 0), cut_off(&world));
         world.cut_power(first.iter().copied());
         world.run_for(14 * SECOND)?;
-        let third = Vec::from_iter(
-            region(&world, 2)
-                .into_iter()
-                .filter(|it| !nodes.contains(it)),
-        );
-        let old = Vec::from_iter(third.iter().map(|&it| (*world.machines[it].disk).clone()));
+        let mut third = region(&world, 2);
+        third.retain(|it| !nodes.contains(it));
+        let (disks, history) = (disks_of(&world, &third), world.oracle.history.clone());
+        world.machines[2].note = Some(Default::default());
         isolate(&mut world, &[&[1, 4], &nodes[..]].concat(), 600 * SECOND);
+        (world.witnesses.iter_mut()).for_each(|it| it.cut_from.extend([1, 4]));
         first.iter().for_each(|&it| _ = world.boot(it));
         world.order(Action::Recover(recovery(|it| {
             (it.dead, it.accept_loss) = (vec![1, 4], true);
@@ -268,66 +352,144 @@ mod tests {
             world.order(Action::RemoveWithLoss(given_up));
             world.await_orders()?;
         }
-        world.run_for(10 * SECOND)?;
-        let put = Kind::Write(world.put("later".to_owned(), 9));
-        let writer = world.machines[*first.last().unwrap()].running[0];
-        let put = world.begin(PROBE_CLIENT, put, Some(writer));
+        let (writer, machines) = (*first.last().unwrap(), [first, third].concat());
+        Rivals {
+            world,
+            machines,
+            disks,
+            history,
+        }
+        .write(writer)
+    }
+
+    /// Six nodes join three, and `then` something happens. Then the three and these replicas start from their first
+    /// disks, cut off from the rest. The replicas that ran until then are to return.
+    fn from_the_first_disks(
+        leave: Leave,
+        replicas: &[MachineId],
+        then: fn(&mut World) -> Checked,
+    ) -> Checked<Rivals> {
+        let mut world = with_nodes(3, 5, (Format::NEWEST, leave), 0)?;
         world.run_for(2 * SECOND)?;
-        let answer = &world.clients.operations[put].answer;
-        let is_done = matches!(answer, Some(Served::Written(Outcome::Done { .. })));
-        assert!(is_done, "{:?}", world.processes[writer].refusal());
-
-        world.cut_power(first.iter().chain(&third).copied());
-        world.network.cuts.clear();
-        // The key nodes first, so that their seats are in the leader's log before the gap.
-        for (&machine, disk) in third.iter().zip(&old).rev() {
-            restart_from(&mut world, machine, disk);
-            world.run_for(SECOND)?;
+        let (writer, height) = (world.nodes().start, world.oracle.history.head.height);
+        let machines = Vec::from_iter(replicas.iter().copied().chain(world.nodes()));
+        let first = disks_of(&world, &machines);
+        for _ in 0..6 {
+            let node = world.add_node();
+            world.boot(node);
         }
-        let mut reads = Vec::new();
-        for _ in 0..50 {
-            for pid in Vec::from_iter(world.in_service()) {
-                reads.push(world.begin(PROBE_CLIENT, Kind::Get("later".to_owned()), Some(pid)));
-            }
-            world.run_for(SECOND / 5)?;
+        world.await_service(PATIENCE)?;
+        world.run_for(5 * SECOND)?;
+        then(&mut world)?;
+        let mut running = replicas.to_vec();
+        running.retain(|&it| !world.machines[it].running.is_empty());
+        isolate(&mut world, &machines, 600 * SECOND);
+        let rest = Vec::from_iter(world.replicas().filter(|it| !replicas.contains(it)));
+        (world.witnesses.iter_mut()).for_each(|it| it.cut_from.extend(&rest));
+        world.run_for(SECOND)?;
+        let (disks, history) = (disks_of(&world, &running), world.oracle.history.clone());
+        // The rest apply no more, so the oracle can follow the other history.
+        world.cut_back(height);
+        world.machines[2].note = Some(Default::default());
+        (first.iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
+        let dead = (world.replicas()).filter(|it| !replicas.contains(it));
+        let dead = Vec::from_iter(dead.map(|it| it as u8));
+        if !dead.is_empty() {
+            world.order(Action::Recover(recovery(|it| it.dead = dead)));
+            world.await_orders()?;
         }
-        let answers = reads.iter().map(|&it| &world.clients.operations[it].answer);
-        Ok(answers
-            .flatten()
-            .any(|it| matches!(it, Served::Value(None))))
+        Rivals {
+            world,
+            machines,
+            disks,
+            history,
+        }
+        .write(writer)
     }
 
-    fn nodes_of(world: &World, region: usize) -> Vec<MachineId> {
-        Vec::from_iter(
-            world
-                .nodes()
-                .filter(|&it| world.machines[it].region == region),
-        )
+    /// No loss is accepted, since those disks name only the three.
+    fn after_a_plain_false_death(leave: Leave) -> Checked<Rivals> {
+        from_the_first_disks(leave, &[0, 2, 3], |world| {
+            world.cut_power([0, 3]);
+            world.run_for(14 * SECOND)
+        })
     }
 
-    #[test]
-    fn replicas_that_were_declared_dead_while_they_ran_call_the_roll() -> Checked {
-        assert!(!is_lost_after_a_false_death(Leave::None, |it| nodes_of(
-            it, 1
-        ))?);
-        Ok(())
+    fn second_regions_nodes(world: &World) -> Vec<MachineId> {
+        nodes_of(world, 1)
     }
 
     fn most_nodes(world: &World) -> Vec<MachineId> {
         [&nodes_of(world, 1), &nodes_of(world, 2)[1..]].concat()
     }
 
+    fn nodes_of(world: &World, region: usize) -> Vec<MachineId> {
+        let nodes = world.nodes();
+        Vec::from_iter(nodes.filter(|&it| world.machines[it].region == region))
+    }
+
+    #[test]
+    fn replicas_that_were_declared_dead_while_they_ran_call_the_roll() -> Checked {
+        let rivals = after_a_false_death(Leave::None, second_regions_nodes)?;
+        assert!(!rivals.lose_their_write(Notes::GoBack)?);
+        Ok(())
+    }
+
     #[test]
     fn witnesses_stop_them_although_most_members_run_on() -> Checked {
-        assert!(!is_lost_after_a_false_death(Leave::Witnesses, most_nodes)?);
+        let leave = Leave::Witnesses;
+        assert!(!after_a_false_death(leave, most_nodes)?.lose_their_write(Notes::GoBack)?);
+        assert!(!after_a_plain_false_death(leave)?.lose_their_write(Notes::GoBack)?);
+        Ok(())
+    }
+
+    #[test]
+    fn so_does_the_third_replicas_note() -> Checked {
+        let leave = Leave::None;
+        assert!(!after_a_false_death(leave, most_nodes)?.lose_their_write(Notes::Stay)?);
+        assert!(!after_a_plain_false_death(leave)?.lose_their_write(Notes::Stay)?);
         Ok(())
     }
 
     /// They see just what they would if the third replica had only restarted.
     #[test]
-    #[should_panic(expected = "P2Saved")]
+    #[should_panic(expected = "the write is lost")]
     fn known_issue_most_members_run_on_with_replicas_that_were_declared_dead() {
-        assert!(!is_lost_after_a_false_death(Leave::None, most_nodes).unwrap());
+        let rivals = after_a_false_death(Leave::None, most_nodes).unwrap();
+        let is_lost = rivals.lose_their_write(Notes::GoBack).unwrap();
+        assert!(!is_lost, "the write is lost");
+    }
+
+    #[test]
+    #[should_panic(expected = "the write is lost")]
+    fn known_issue_later_members_run_on_with_replicas_that_were_declared_dead() {
+        let rivals = after_a_plain_false_death(Leave::None).unwrap();
+        let is_lost = rivals.lose_their_write(Notes::GoBack).unwrap();
+        assert!(!is_lost, "the write is lost");
+    }
+
+    const EVERY_REPLICA: [MachineId; 5] = [0, 1, 2, 3, 4];
+
+    fn raise_the_minimum(world: &mut World) -> Checked {
+        world.order(Action::SetMinNodes(6));
+        world.await_orders()?;
+        world.run_for(SECOND)
+    }
+
+    #[test]
+    fn the_true_disks_return_and_wait_for_members_that_served_on_old_ones() -> Checked {
+        let rivals = from_the_first_disks(Leave::None, &EVERY_REPLICA, |_| Ok(()))?;
+        assert!(!rivals.lose_their_write(Notes::GoBack)?);
+        Ok(())
+    }
+
+    /// The three are no majority of the minimum on the true disks, but they were of the one on the old.
+    #[test]
+    #[should_panic(expected = "the write is lost")]
+    fn known_issue_a_write_on_disks_from_before_a_higher_minimum_is_lost() {
+        let rivals = from_the_first_disks(Leave::None, &EVERY_REPLICA, raise_the_minimum).unwrap();
+        let is_lost = rivals.lose_their_write(Notes::GoBack).unwrap();
+        assert!(!is_lost, "the write is lost");
     }
 
     /// The third region has one replica of five.

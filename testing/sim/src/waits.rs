@@ -65,24 +65,40 @@ fn takes_one_round_trip(nodes: usize, writes_a_second: u32) -> Checked {
         Kind::Write(it.put(format!("timed/{}", it.clients.operations.len()), 1024))
     })?;
     let reads = world.time_requests(|_| Kind::Get("timed/0".into()))?;
-    let mut is_quick = true;
-    for (kind, waits) in [("write", writes), ("read", reads)] {
-        for (region, waits) in waits.iter().enumerate() {
-            let floor = 2 * one_way(0, region.max(1));
-            let (median, worst) = (waits[waits.len() / 2], waits[waits.len() - 1]);
-            println!(
-                "{nodes} nodes, a {kind} from region {region}: median {median:?}, worst {worst:?}, floor {floor:?}"
-            );
-            is_quick &= median < floor.mul_f64(1.15) && worst < floor.mul_f64(1.375);
-        }
-    }
-    assert!(is_quick);
+    let kinds = [("write", writes), ("read", reads)];
+    let are_quick =
+        kinds.map(|(kind, it)| are_one_round_trip(&format!("{nodes} nodes, a {kind}"), &it));
+    assert_eq!(are_quick, [true; 2]);
     Ok(())
+}
+
+fn are_one_round_trip(what: &str, waits: &[Vec<Duration>; 3]) -> bool {
+    let mut is_quick = true;
+    for (region, waits) in waits.iter().enumerate() {
+        let floor = 2 * one_way(0, region.max(1));
+        let (median, worst) = (waits[waits.len() / 2], waits[waits.len() - 1]);
+        println!(
+            "{what} from region {region}: median {median:?}, worst {worst:?}, floor {floor:?}"
+        );
+        is_quick &= median < floor.mul_f64(1.15) && worst < floor.mul_f64(1.375);
+    }
+    is_quick
 }
 
 #[test]
 fn each_region_of_60_nodes_writes_and_reads_in_one_round_trip() -> Checked {
     takes_one_round_trip(60, 1000)
+}
+
+/// A list names the version of the whole state, so it waits as a read of a secret that is in every block would.
+#[test]
+fn a_read_of_what_is_being_written_takes_one_round_trip_too() -> Checked {
+    let mut world = settled(9, 0)?;
+    world.set_load(Some(Load::Puts(Duration::from_millis(1))));
+    world.run_for(Duration::from_secs(1))?;
+    let lists = world.time_requests(|_| Kind::List("timed/"))?;
+    assert!(are_one_round_trip("a list", &lists));
+    Ok(())
 }
 
 #[test]

@@ -24,7 +24,7 @@ fn a_peer_whose_clock_stands_still_prolongs_no_proof_of_a_majority() {
     assert_eq!(lasting::run(106_326).violation, None);
 }
 
-/// See journal/bugs/a-joiner-hid-that-it-withheld-acks.md. Its mutation survives once this seed has moved.
+/// See journal/bugs/a-joiner-hid-that-it-withheld-acks.md. A rule test holds that rule too, if this seed moves.
 #[test]
 fn a_joiner_that_withholds_its_acks_keeps_no_dead_member_from_being_dropped() {
     assert_eq!(lasting::run(102_171).violation, None);

@@ -34,6 +34,8 @@ const LONGEST_GAP: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(
 pub(crate) enum Progress {
     /// It may go to one of these nodes abroad. A quorum should vouch for them meanwhile, so that no request waits for a lease.
     Far(Vec<String>),
+    /// It has found one at home after all.
+    Near,
     /// Its finish has the plea. Requests can follow at once, and the node answers them if the login passes.
     Opened(String, Box<Connection>, Challenge),
     Failed(Error),

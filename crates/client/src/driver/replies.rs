@@ -120,8 +120,9 @@ impl Driver {
         call.asker.settle_on(self.pool.app.as_ref());
         match (call.caller.take(), result) {
             (Some(caller), Err(error)) if call.may_have_applied() => {
-                let why =
-                    format!("the write may have been applied; read the secret to see: {error}");
+                let why = format!(
+                    "the write may have been applied, so repeat it only with its idempotency key or a condition: {error}"
+                );
                 let _ = caller.send(Err(Error::new(Code::OutcomeUnknown, why)));
             }
             (Some(caller), result) => drop(caller.send(result)),

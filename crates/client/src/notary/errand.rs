@@ -18,7 +18,7 @@ use crate::{
     driver::{self, HEAD_START, LoginCredit, Progress, Staying},
 };
 
-/// How long a handshake has before another node is dialled beside it, besides its round trip.
+/// How long a handshake has before another node is dialled beside it, besides three round trips, which also cover the client's lag.
 const DIAL_PATIENCE: Duration = Duration::from_millis(50);
 /// How long the registry's verdict has before its node is doubted, besides what the handshake took.
 const VERDICT_PATIENCE: Duration = Duration::from_millis(200);
@@ -95,6 +95,7 @@ impl Errand {
                 return Err(failure);
             }
             let (may_tap, may_dial) = (connected.is_empty() && now >= tap_at, now >= dial_at);
+            let trouble_at = dial_at.max(ways.lags_until.unwrap_or(began + 3 * HEAD_START));
             tokio::select! {
                 biased;
                 Some(Ok((step, address))) = steps.join_next() => {
@@ -130,12 +131,15 @@ impl Errand {
                 (address, reached) = ways.next(credit, may_dial), if may_tap => match reached {
                     Ok((reached, round_trip)) => {
                         dial_patience *= if steps.len() < AT_HOME { 1 } else { 2 };
-                        dial_at = Instant::now() + round_trip + dial_patience;
-                        if let Reached::Tapped(_) = reached {
+                        dial_at = Instant::now() + 3 * round_trip + dial_patience;
+                        let is_tapped = matches!(reached, Reached::Tapped(_));
+                        if is_tapped {
                             tap_at = dial_at;
                         }
-                        if round_trip > FAR {
+                        if round_trip > FAR && ways.lags_until.is_none() {
                             hearing.report(Progress::Far(vec![address.clone()]));
+                        } else if is_tapped {
+                            hearing.report(Progress::Near);
                         }
                         steps.spawn(hearing.clone().shake_hands(address, reached, round_trip));
                     }
@@ -149,7 +153,7 @@ impl Errand {
                 () = sleep_until(plead_at), if !connected.is_empty() => {}
                 () = sleep_until(tap_at), if now < tap_at => {}
                 () = sleep_until(dial_at), if now < dial_at => {}
-                () = sleep_until(dial_at.max(began + 3 * HEAD_START)), if !has_trouble => has_trouble = true,
+                () = sleep_until(trouble_at), if !has_trouble => has_trouble = ways.lags_until <= Some(trouble_at),
             }
         }
     }

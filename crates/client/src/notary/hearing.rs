@@ -31,8 +31,11 @@ const RULED_WITHIN: Duration = Duration::from_millis(2200);
 
 /// After so many patiences more, a ruling was probably lost.
 const MOST_DOUBTS: usize = 4;
-/// For a tap's answer, beyond the handshake's time.
-const SLACK: Duration = Duration::from_millis(40);
+/// For a tap's answer, beyond the handshake's time. A busy machine often stops for nearly as long.
+const SLACK: Duration = Duration::from_millis(200);
+
+/// A task that wakes so late has a busy thread, or has been stopped.
+pub(super) const LAG: Duration = Duration::from_millis(10);
 
 pub(super) type MakePlea = Arc<dyn Fn(&Envelope) -> Result<Plea, Error> + Send + Sync>;
 
@@ -92,11 +95,11 @@ impl Hearing {
         _ = self.stay.as_ref().map(|it| it.0.send(progress));
     }
 
-    /// Its hello follows at `hurry_at`, unless the node has answered.
+    /// Its hello follows at `hurry_at`, unless the node has answered or the client lags.
     pub async fn tap(
         self,
         address: String,
-        hurry_at: Option<Instant>,
+        mut hurry_at: Option<Instant>,
     ) -> io::Result<(Box<Tapped>, Duration)> {
         let mut opener = Opener::to(&look_up(&address).await?, self.source)?;
         let (began, mut hello) = (Instant::now(), None);
@@ -105,8 +108,10 @@ impl Hearing {
             tokio::select! {
                 biased;
                 word = opener.hear() => break word?,
-                () = sleep_until(hurry_at.unwrap_or(began)), if hurry_at.is_some() && hello.is_none() => {
-                    hello = Some(self.greet(&mut opener, Need::Extra)?);
+                () = sleep_until(hurry_at.unwrap_or(began)), if hurry_at.is_some() => {
+                    if hurry_at.take().is_some_and(|at| at.elapsed() < LAG) {
+                        hello = Some(self.greet(&mut opener, Need::Extra)?);
+                    }
                 }
             }
         };

@@ -2,6 +2,8 @@
 //!
 //! Only the nearest is asked to shake hands. But if none at home answers, a new client has no time for a trip
 //! that only chooses one, so it *hurries*: the hellos follow the taps.
+//!
+//! Invariant: the client's own lag starts no hello, dial or query. They would add to it, and the answer is probably there.
 
 use std::time::Duration;
 
@@ -15,7 +17,7 @@ use tokio::{
 };
 
 use super::{
-    hearing::{Hearing, Reached, Tapped},
+    hearing::{Hearing, LAG, Reached, Tapped},
     nearest::{Answer, Nearest},
 };
 use crate::{
@@ -23,12 +25,16 @@ use crate::{
     driver::{HEAD_START, LoginCredit, Progress, SILENCE, explain, open_tcp},
 };
 
-/// Between two taps: a round trip inside a region.
-const NEARBY: Duration = Duration::from_millis(2);
-/// With so many dials, one is probably at home.
+/// Of so many nodes, one is probably at home.
 const AT_ONCE: usize = 3;
-/// Later hellos would be too late anyway.
-const HURRY: Duration = Duration::from_millis(40);
+/// Before the next so many are tapped: the shortest round trip inside a region.
+const NEARBY: Duration = Duration::from_millis(2);
+/// A busy node at home has answered by the first. Hellos after the second would be too late anyway.
+const HURRY: (Duration, Duration) = (Duration::from_millis(15), Duration::from_millis(50));
+/// A busy node's kernel takes a dial sooner than the node answers a tap, and the client would shake hands twice.
+const FIRST_DIAL: Duration = Duration::from_millis(20);
+/// An answer passes through so many tasks, each of which lags too.
+const LAGS: u32 = 4;
 
 /// With its round trip.
 type Found = (String, Result<(Reached, Duration), Error>);
@@ -44,6 +50,8 @@ pub(super) struct Ways {
     has_refusal: bool,
     /// From when it hurries, if it still may.
     hurry_at: Option<Instant>,
+    /// Once it has woken late: until when that excuses the nodes.
+    pub lags_until: Option<Instant>,
     /// Those that the driver knows to have hellos.
     hurried: Vec<String>,
     /// The first that has said that it is cut off, and when it is asked all the same. Only its handshake can say why a login fails.
@@ -57,8 +65,9 @@ impl Ways {
             hearing,
             known: Vec::new(),
             taps: Nearest::new(now),
-            dials: Nearest::new(now + HEAD_START),
-            hurry_at: hurries.then_some(now + HEAD_START),
+            dials: Nearest::new(now + FIRST_DIAL),
+            hurry_at: hurries.then_some(now + HURRY.0),
+            lags_until: None,
             has_refusal: false,
             hurried: Vec::new(),
             last_resort: None,
@@ -110,16 +119,18 @@ impl Ways {
                 self.last_resort.as_ref().map(|it| it.1),
                 self.hurry_at.filter(|at| *at > now),
             ];
-            let due = due.into_iter().flatten().min();
+            let due = due.into_iter().flatten().min().map(|at| at.max(now));
             tokio::select! {
                 biased;
                 Some(answer) = self.taps.answer() => {
+                    self.note_lag(due);
                     if let Some(found) = self.take_tap(answer, credit) {
                         return found;
                     }
                 }
                 Some((address, dialled)) = self.dials.answer(), if may_dial => {
                     self.dials.next_at = Instant::now();
+                    self.note_lag(due);
                     match &dialled {
                         Ok(_) => drop(self.dials.call_off()),
                         Err(error) => credit.dial_failed(error),
@@ -127,7 +138,7 @@ impl Ways {
                     let dialled = dialled.map_err(|error| explain(&address, &error));
                     return (address, dialled.map(|(tcp, took)| (Reached::Dialled(tcp), took)));
                 }
-                () = sleep_until(due.unwrap_or(now)), if due.is_some() => {}
+                () = sleep_until(due.unwrap_or(now)), if due.is_some() => self.note_lag(due),
                 else => std::future::pending().await,
             }
         }
@@ -154,6 +165,23 @@ impl Ways {
         }
     }
 
+    /// For a wake that was `due` then at the latest. It counts only once, since UDP may be blocked all the same.
+    fn note_lag(&mut self, due: Option<Instant>) {
+        let now = Instant::now();
+        let lag = now - due.unwrap_or(now);
+        if lag >= LAG && self.lags_until.is_none() {
+            let until = now + (LAGS * lag).min(SILENCE);
+            self.lags_until = Some(until);
+            self.dials.next_at = self.dials.next_at.max(until);
+            self.taps.next_at = self.taps.next_at.max(now + lag.min(SILENCE));
+        }
+    }
+
+    fn hurry_at(&self, now: Instant) -> Option<Instant> {
+        let is_in_time = |at: &Instant| now + HURRY.0 < *at + HURRY.1;
+        (self.hurry_at).filter(|at| is_in_time(at) && self.lags_until.is_none())
+    }
+
     fn start_taps(&mut self, credit: &mut LoginCredit, now: Instant) {
         while self.taps.due().is_some_and(|at| at <= now) {
             if let Err(later) = credit.spend(now) {
@@ -161,23 +189,22 @@ impl Ways {
                 break;
             }
             // The beacon vouches for only so many.
-            let hurry_at = self
-                .hurry_at
-                .filter(|at| now < *at + HURRY && self.taps.racing.len() < MAX_NODES);
+            let hurry_at = (self.hurry_at(now)).filter(|_| self.taps.racing.len() < MAX_NODES);
+            let hurry_at = hurry_at.map(|at| at.max(now));
             if self.dials.is_empty() {
-                self.dials.next_at = self.dials.next_at.max(now + HEAD_START);
+                self.dials.next_at = self.dials.next_at.max(now + FIRST_DIAL);
             }
             self.dials
                 .waiting
                 .extend(self.taps.waiting.front().cloned());
             self.taps
                 .start_next(|address| self.hearing.clone().tap(address, hurry_at));
-            self.taps.next_at = (now + NEARBY).min(hurry_at.unwrap_or(now + NEARBY));
+            if self.taps.racing.len().is_multiple_of(AT_ONCE) {
+                self.taps.next_at = (now + NEARBY).min(hurry_at.unwrap_or(now + NEARBY));
+            }
         }
         let racing = self.taps.racing.iter().take(MAX_NODES);
-        let hurries = self
-            .hurry_at
-            .is_some_and(|at| (at..at + HURRY).contains(&now));
+        let hurries = self.hurry_at(now).is_some_and(|at| at <= now);
         if hurries && racing.clone().any(|it| !self.hurried.contains(it)) {
             self.hurried = racing.cloned().collect();
             self.hearing.report(Progress::Far(self.hurried.clone()));
@@ -240,3 +267,6 @@ impl Ways {
         None
     }
 }
+
+#[cfg(test)]
+mod tests;

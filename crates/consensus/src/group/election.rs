@@ -17,7 +17,7 @@ use crate::{
 
 /// A leader is deposed once it has missed six heartbeats. It is also longer than two of the longest round trips, which a
 /// campaign needs.
-const TIME_OUT: Duration = Duration::from_millis(300);
+pub(super) const TIME_OUT: Duration = Duration::from_millis(300);
 
 /// A pre-vote deposes nobody, so it starts sooner by its own round trip, but by no more than this.
 const MAX_HEAD_START: Duration = Duration::from_millis(100);

@@ -384,17 +384,33 @@ fn a_founder_that_has_stored_nothing_has_not_run_on() {
 }
 
 /// They vote from a cold start on, and the shift that puts them on duty never reaches the third slot.
-#[test]
-fn voters_that_are_off_duty_make_no_early_commit_and_no_stand() {
+fn led_with_a_voter_that_is_off_duty() -> (World, usize) {
     let mut world = without(3, &[0], 0);
     (0..3).for_each(|host| world.restart(host));
     world.until(|world| world.leader().is_some());
     let leader = world.leader().unwrap();
     world.kill(3 - leader);
     assert_eq!(world.replica(0).voters(), 3);
+    (world, leader)
+}
+
+#[test]
+fn voters_that_are_off_duty_make_no_early_commit_and_no_stand() {
+    let (mut world, leader) = led_with_a_voter_that_is_off_duty();
     let before = world.history.len();
     world.hurries = true;
     assert!(world.replica(0).stand().is_none() && world.propose(leader, 1, 0));
     world.run(ms(3000));
     assert_eq!(world.history.len(), before);
+}
+
+/// The leader may be a clone, whose twin has started cold with the third.
+#[test]
+fn nor_do_they_confirm() {
+    let (mut world, leader) = led_with_a_voter_that_is_off_duty();
+    world.confirm(0);
+    world.run(ms(3000));
+    assert!(world.is_waiting(0));
+    world.restart(3 - leader);
+    world.until(|world| !world.is_waiting(0));
 }

@@ -7,7 +7,7 @@ use super::{
     world::{Image, World},
 };
 use crate::{
-    Authorisation,
+    Authorisation, Position,
     message::{Body, RaftKind},
 };
 
@@ -15,8 +15,9 @@ fn gaps(world: &mut World, host: usize) -> usize {
     world.replica(host).machine().gaps
 }
 
-/// The admins go on without the slots that are cut off. Then the others go, and one returns on an empty disk.
-fn overtake(world: &mut World, cut_off: &[usize], others: &[usize]) {
+/// The admins go on without the slots that are cut off. Then the others go, and one returns on an empty disk. Gives
+/// the note that it had.
+fn overtake(world: &mut World, cut_off: &[usize], others: &[usize]) -> Position {
     let history = world.history.clone();
     world.isolate(cut_off);
     others.iter().for_each(|&host| world.restart(host));
@@ -27,10 +28,12 @@ fn overtake(world: &mut World, cut_off: &[usize], others: &[usize]) {
     world.replica(others[0]).authorise(leave).unwrap();
     world.until(|world| world.replica(others[0]).is_voting());
     world.commit();
+    let noted = world.replica(others[0]).reached();
     others.iter().for_each(|&host| world.kill(host));
     world.history = history;
     world.weather.cuts.clear();
     world.restart_from(others[0], Image::new());
+    noted
 }
 
 #[test]
@@ -50,6 +53,22 @@ fn replicas_that_were_declared_dead_while_they_ran_go_on_only_across_a_gap() {
         world.confirm(cut_off[0]);
         world.until(|world| !world.is_waiting(cut_off[0]));
         assert_eq!(world.last_confirmed.gaps, 1);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_slot_whose_note_tells_of_a_later_group_bridges_no_gap() {
+    for is_empty in [false, true] {
+        let mut world = without(5, &[0, 1], 0);
+        world.run(ms(500));
+        let (group, old) = (world.replica(3).group(), world.hosts[2].disk.clone());
+        let noted = overtake(&mut world, &[3, 4], &[2, 0, 1]);
+        world.restart_from(2, if is_empty { Image::new() } else { old });
+        world.replica(2).set_noted(Some(noted));
+        world.confirm(3);
+        world.until(|world| !world.is_waiting(3));
+        assert!(world.replica(3).group() > group, "it has not started cold");
         world.settle();
     }
 }
@@ -78,9 +97,8 @@ fn a_gap_is_bridged_behind_more_than_one_message_holds() {
     assert!(world.until(|world| !world.is_waiting(leader)) < ms(2500));
 }
 
-/// Two newcomers and the leader are most slots, but only the voters say how far Raft commits.
-#[test]
-fn a_voter_that_lacks_the_gap_commits_nothing_before_it() {
+/// Of three voters, one has crashed, and the other two have stored an entry. Also returns their leader.
+fn with_an_entry_on_two_slots() -> (World, usize) {
     let mut world = World::raised_at(0, 5, 0);
     world.settle();
     world.run(ms(4000));
@@ -90,8 +108,14 @@ fn a_voter_that_lacks_the_gap_commits_nothing_before_it() {
     [0, 1].into_iter().for_each(|host| world.crash(host));
     world.run(ms(3000));
     world.crash(4);
-    let before = world.history.len();
     assert!(world.propose(leader, 1, 0));
+    (world, leader)
+}
+
+#[test]
+fn a_voter_that_lacks_the_gap_commits_nothing_before_it() {
+    let (mut world, leader) = with_an_entry_on_two_slots();
+    let before = world.history.len();
     world.run(ms(200));
     world.hold(move |_, to, body| {
         to == 5 - leader
@@ -103,6 +127,21 @@ fn a_voter_that_lacks_the_gap_commits_nothing_before_it() {
     world.release();
     world.settle();
     assert_eq!(gaps(&mut world, leader), 1);
+}
+
+/// Two newcomers and the leader are then most slots, but only the voters say how far Raft commits.
+#[test]
+fn nor_does_one_whose_disk_hangs_until_a_second_newcomer_is_let_in() {
+    let (mut world, leader) = with_an_entry_on_two_slots();
+    let before = world.history.len();
+    world.run(ms(200));
+    world.hosts[5 - leader].sync_time = ms(3000);
+    [0, 1].into_iter().for_each(|host| world.restart(host));
+    world.run(ms(2500));
+    assert_eq!(world.history.len(), before);
+    world.hosts[5 - leader].sync_time = ms(2);
+    world.settle();
+    assert_eq!(gaps(&mut world, leader), 2);
 }
 
 #[test]

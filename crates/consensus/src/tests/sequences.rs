@@ -14,12 +14,12 @@ use crate::{Authorisation, duty::Duty};
 
 #[test]
 fn three_slots() {
-    run_seeds(0..50, |seed| Sequence::new(3, seed).play());
+    run_seeds(3, 0..50, |world| Sequence::new(world).play());
 }
 
 #[test]
 fn five_slots() {
-    run_seeds(0..60, |seed| Sequence::new(5, seed).play());
+    run_seeds(5, 0..60, |world| Sequence::new(world).play());
 }
 
 struct Sequence {
@@ -30,8 +30,8 @@ struct Sequence {
 }
 
 impl Sequence {
-    fn new(slots: u8, seed: u64) -> Self {
-        let mut world = World::with_any_format(slots, seed);
+    fn new(mut world: World) -> Self {
+        let slots = world.slots;
         world.settle();
         let hostile = (0..slots.into()).sample(&mut world.rng, usize::from(slots / 2));
         let past = vec![Vec::new(); slots.into()];

@@ -102,6 +102,25 @@ fn a_dead_leader_is_soon_replaced_whichever_clock_is_frozen() {
 }
 
 #[test]
+fn a_deaf_leader_is_soon_replaced_unless_it_hears_again() {
+    for (seed, deaf_ms) in (0..10).flat_map(|seed| [(seed, 350), (seed, 900)]) {
+        let mut world = World::running(5, seed);
+        let wait = world.random_wait(ms(2000));
+        world.run(wait);
+        let (leader, term) = (world.leader().unwrap(), world.replica(0).applied().term);
+        world.weather.cuts = Vec::from_iter((0..5).map(|from| (from, leader)));
+        world.run(ms(deaf_ms));
+        if deaf_ms == 350 {
+            world.weather.cuts.clear();
+            world.run(ms(2000));
+        }
+        let follower = (leader + 1) % 5;
+        let is_replaced = world.replica(follower).applied().term > term;
+        assert_eq!(is_replaced, deaf_ms == 900, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_leader_whose_clock_or_disk_stops_gives_way() {
     for stops_clock in [true, false] {
         let mut world = World::running(5, 0);

@@ -108,12 +108,20 @@ impl World {
         Self::raised_at(0, slots, seed)
     }
 
-    /// A quarter begin at format 6, and most of those are raised at some moment. Half have witnesses.
-    pub fn with_any_format(slots: u8, seed: u64) -> Self {
-        let length = ChaCha8Rng::seed_from_u64(seed).random_range(1..300);
-        let mut first = Chain::raised_at(if seed % 4 == 3 { length } else { 0 });
-        first.is_witnessed = seed.is_multiple_of(2);
-        Self::beginning_with(first, slots, seed)
+    /// Every seed runs as a new cluster does. Half run again with witnesses, and a quarter from format 6, most of
+    /// which are raised at some moment.
+    pub fn each_of_seed(slots: u8, seed: u64) -> impl Iterator<Item = Self> {
+        let mut witnessed = Chain::default();
+        witnessed.is_witnessed = true;
+        let other = match seed % 4 {
+            0 | 2 => Some(witnessed),
+            3 => Some(Chain::raised_at(
+                ChaCha8Rng::seed_from_u64(seed).random_range(1..300),
+            )),
+            _ => None,
+        };
+        let firsts = [Chain::default()].into_iter().chain(other);
+        firsts.map(move |first| Self::beginning_with(first, slots, seed))
     }
 
     /// It is at format 6 until its history has this length.

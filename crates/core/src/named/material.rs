@@ -1,4 +1,4 @@
-//! What an imported or a generated version has in place of a seed. `docs/keys.md` has the formats, which never change.
+//! What an imported or a generated version has in place of a seed. `docs/use/keys.md` has the formats, which never change.
 
 use aws_lc_rs::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;

@@ -1,4 +1,4 @@
-//! What one version's seed does. `docs/keys.md` has the formats, which never change.
+//! What one version's seed does. `docs/use/keys.md` has the formats, which never change.
 
 use std::sync::Arc;
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::condition::Condition;
 use crate::{
-    error::{Code, Error},
+    error::{Code, Error, FailedPart},
     format::since_6,
     limits::{MAX_ANSWER_BYTES, MAX_PARTS, check_value_len},
     revise::{MAX_KEPT, Past},
@@ -107,14 +107,12 @@ impl Part {
 
 /// Says which part an error is about.
 pub fn of_part(place: usize, error: Error) -> Error {
-    let message = format!("writes[{place}]: {}", error.message);
-    Error { message, ..error }
-}
-
-/// The reverse of [`of_part`]: the place, and the rest of the message.
-pub fn which_part(message: &str) -> Option<(usize, &str)> {
-    let (place, why) = message.strip_prefix("writes[")?.split_once("]: ")?;
-    Some((place.parse().ok()?, why))
+    let why = error.message;
+    Error {
+        message: format!("writes[{place}]: {why}"),
+        part: Some(Box::new(FailedPart { place, why })),
+        ..error
+    }
 }
 
 /// How many of these, from the first, one write takes. One read can return all that it wrote.

@@ -336,7 +336,7 @@ fn every_operation_of_http_is_recorded_by_name_when_it_is_denied() {
         ("watch", ("GET /v1/watch?prefix=cards", "")),
         ("status", ("GET /v1/status", "")),
     ]);
-    let documented = include_str!("../../../../docs/openapi.yaml").lines();
+    let documented = include_str!("../../../../docs/reference/openapi.yaml").lines();
     let documented = documented.filter_map(|it| it.trim().strip_prefix("operationId: "));
     assert_eq!(
         BTreeSet::from_iter(documented),

@@ -2,8 +2,10 @@
 
 use kedge_core::{
     crypto::UnsealKey,
-    login::{self, Envelope, PetitionKey, Plea, Proof, Stay, Verdict, WELCOME},
+    error::Code,
+    login::{self, Envelope, PetitionKey, Plea, Proof, Ruling, Stay, Verdict, WELCOME},
 };
+use socket2::{Domain, Socket, Type};
 
 use super::*;
 
@@ -11,17 +13,21 @@ type Stream = StreamOwned<ClientConnection, TcpStream>;
 
 const NONCE: Nonce = Nonce([7; 16]);
 
-/// Its lease is asked for before the registry has ruled.
-fn welcomed(port: &mut Port) -> Stream {
-    let (mut stream, rng) = (port.connect(vec![login::ALPN.into()]), &mut rand::rng());
-    let plea = Plea::LogIn {
+fn plea(token: String) -> Plea {
+    Plea::LogIn {
         issuer: "ci".parse().unwrap(),
-        token: String::new(),
+        token,
         key: Vec::new(),
         secret: None,
         app: None,
         role: None,
-    };
+    }
+}
+
+/// Its lease is asked for before the registry has ruled.
+fn welcomed(port: &mut Port) -> Stream {
+    let (mut stream, rng) = (port.connect(vec![login::ALPN.into()]), &mut rand::rng());
+    let plea = plea(String::new());
     let key = PetitionKey(UnsealKey::from_seed(&script::key(3)).public());
     let envelope = Envelope::new(rng);
     let petition = login::framed(&envelope.seal_plea(&plea, &key, rng).unwrap());
@@ -45,6 +51,44 @@ fn welcomed(port: &mut Port) -> Stream {
     stream.read_exact(&mut rest).unwrap();
     assert_eq!(rest.last(), Some(&WELCOME));
     stream
+}
+
+/// A large petition from each of these hosts, and no ruling. Returns how many left for the registry, and how many were refused.
+fn carried_and_refused(hosts: &[u8]) -> (usize, usize) {
+    let port = Port::start();
+    let connect = |&host: &u8| {
+        let (from, to) = (SocketAddr::from(([127, 0, 0, host], 0)), port.address);
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&from.into()).unwrap();
+        socket.connect(&to.into()).unwrap();
+        let tls = port.tls(vec![login::ALPN.into()]);
+        let mut stream = StreamOwned::new(tls, TcpStream::from(socket));
+        stream.conn.complete_io(&mut stream.sock).unwrap();
+        stream
+    };
+    let (key, rng) = (UnsealKey::from_seed(&script::key(3)), &mut rand::rng());
+    // It takes half of an address's places.
+    let plea = plea("t".repeat(61 << 10));
+    let petition = Envelope::new(rng).seal_plea(&plea, &PetitionKey(key.public()), rng);
+    let petition = login::framed(&petition.unwrap());
+    let mut streams = Vec::from_iter(hosts.iter().map(connect));
+    for stream in &mut streams {
+        stream.write_all(&petition).unwrap();
+    }
+    let is_refused = |mut stream: Stream| {
+        let mut answer = Vec::new();
+        stream.read_to_end(&mut answer).unwrap();
+        let ruling = wire::decode(&answer[4..]);
+        matches!(ruling, Ok(Ruling::Unheard(error)) if error.code == Code::Overloaded)
+    };
+    let refused = streams.into_iter().map(is_refused).filter(|it| *it).count();
+    (port.requests.try_iter().count(), refused)
+}
+
+#[test]
+fn a_petition_that_finds_no_place_in_time_is_refused_and_costs_the_registry_nothing() {
+    assert_eq!(carried_and_refused(&[1; 4]), (2, 2));
+    assert_eq!(carried_and_refused(&Vec::from_iter(1..=10)), (8, 2));
 }
 
 fn proof(credential: &CertifiedKey, on: &Stream) -> Proof {

@@ -204,7 +204,7 @@ fn remember_genesis(operator: &Operator, certificate: &Path, view: &View) -> Res
     if let Some(known) = known.filter(|it| view.secret.anchored_hash() != Some(*it)) {
         bail!(
             "this CA's clients have keys from the master secret {known}, and would get others: the \
-             cluster was restored from before its genesis; see \"Two master secrets\" in docs/recovery.md"
+             cluster was restored from before its genesis; see \"Two master secrets\" in docs/operate/recovery.md"
         );
     }
     // A pipe has no folder of its own.

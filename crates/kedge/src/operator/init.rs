@@ -315,7 +315,7 @@ impl Shape {
             ),
             None if self.threshold > 1 => {
                 "Whoever has had that folder can open the cluster alone, whatever \
-                the threshold; to prevent that, see --admin in docs/install.md, or later docs/custody.md."
+                the threshold; to prevent that, see --admin in docs/operate/install.md, or later docs/operate/custody.md."
                     .into()
             }
             None => "Keep that folder private, and back it up.".into(),

@@ -140,7 +140,7 @@ impl Issue {
         ensure!(
             (grant.secret.zip(secret)).is_none_or(|(old, new)| old == new),
             "{} is for another master secret than this profile knows, so its client would get other keys; \
-             see \"Two master secrets\" in docs/recovery.md",
+             see \"Two master secrets\" in docs/operate/recovery.md",
             pem.display()
         );
         // † The first secret that its client gets keys from may be followed by another.

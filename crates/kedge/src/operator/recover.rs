@@ -43,7 +43,7 @@ impl Recover {
         if status.view.secret.is_anchored() {
             operator
                 .check_genesis(&status.view)
-                .context("see \"Two master secrets\" in docs/recovery.md")?;
+                .context("see \"Two master secrets\" in docs/operate/recovery.md")?;
         }
         let known = operator.memory()?.memo().map(|it| it.secret);
         let recover = admin::Recover {

@@ -22,8 +22,8 @@ use kedge_core::{
     trust::{Endorsed, Succession, TrustRoot},
 };
 use kedge_registry::admin::{
-    Action, ActionRecord, Answer, Call, FOR_NOW, Footing, GOES_ON_SOON, Member, Members, NO_ADMIN,
-    NOT_TAKEN_UP, Order, Outlook, Receipts, Status, Tenures, Trail,
+    Action, ActionRecord, Answer, Call, Denial, Footing, Member, Members, Obstacle, Order, Outlook,
+    Receipts, Status, Tenures, Trail,
 };
 use kedge_registry::held::{HELD, is_held};
 use kedge_server::{
@@ -160,7 +160,7 @@ impl Registry {
         let format = status.view.format;
         ensure!(
             format >= Format::OLDEST,
-            "the cluster is at format {format}, which this release does not serve: use the release that it runs, or migrate it as docs/formats.md says"
+            "the cluster is at format {format}, which this release does not serve: use the release that it runs, or migrate it as docs/reference/formats.md says"
         );
         Ok(status)
     }
@@ -416,7 +416,7 @@ impl Registry {
             _ => None,
         };
         Ok(match self.settled(call.clone())? {
-            Answer::Refused(why) => Err(why),
+            Answer::Refused(why) => Err(why.into()),
             first @ Answer::AuditKey(_) => ([first].into_iter().chain(of_each).find_map(key))
                 .ok_or("no replica of its time answers".into()),
             other => return Err(unexpected(other)),
@@ -439,39 +439,41 @@ impl Registry {
 
     fn pursue(&self, slot: Option<u8>, call: Call, patience: Duration) -> Result<(u64, Receipts)> {
         let (start, mut told, sent) = (Instant::now(), String::new(), self.admin.sent());
-        let mut limit = patience;
+        let (mut limit, mut obstacle) = (patience, None);
         loop {
-            let insists = told == NOT_TAKEN_UP && start.elapsed() > INSIST_AFTER;
+            let insists = obstacle == Some(Obstacle::NotTakenUp) && start.elapsed() > INSIST_AFTER;
             let call = match call.clone() {
                 Call::Order(order) if insists => Call::Insist(order),
                 call => call,
             };
-            let obstacle = match self.call(slot, call) {
+            let why: String;
+            (obstacle, why) = match self.call(slot, call) {
                 Ok(Answer::Done { epoch, receipts }) => {
                     crate::exit::note_change();
                     return Ok((epoch, receipts));
                 }
-                Ok(Answer::Pending(obstacle)) => obstacle,
+                Ok(Answer::Pending(why)) => (why.obstacle(), why.into()),
                 // † An earlier copy may be in the log already, or on its way there.
                 Ok(Answer::Refused(why))
-                    if why.starts_with(FOR_NOW) && self.admin.sent() > sent + 1 =>
+                    if matches!(why.denial(), Some(Denial::ForNow { .. }))
+                        && self.admin.sent() > sent + 1 =>
                 {
-                    why
+                    (None, why.into())
                 }
                 Ok(Answer::WouldLose(loss)) => return Err(loss.into()),
                 Ok(other) => return Err(unexpected(other)),
-                Err(unreachable) => unreachable.message,
+                Err(unreachable) => (None, unreachable.message),
             };
-            if start.elapsed() > NOTICEABLE && obstacle != told && io::stderr().is_terminal() {
-                eprintln!("Waiting: {}", one_line(&obstacle));
+            if start.elapsed() > NOTICEABLE && why != told && io::stderr().is_terminal() {
+                eprintln!("Waiting: {}", one_line(&why));
             }
-            told.clone_from(&obstacle);
+            told = why;
             // A new leader of the registry begins that wait again.
-            if obstacle.ends_with(GOES_ON_SOON) {
+            if let Some(Obstacle::GoesOnSoon { .. }) = obstacle {
                 limit = (start.elapsed() + patience / 3).clamp(patience, 3 * patience);
             }
             if start.elapsed() > limit {
-                let why = format!("this may still take effect, but has not yet: {obstacle}");
+                let why = format!("this may still take effect, but has not yet: {told}");
                 bail!(Error::new(Code::OutcomeUnknown, why));
             }
             thread::sleep(PAUSE);
@@ -508,9 +510,9 @@ impl Registry {
 
 fn unexpected(answer: Answer) -> anyhow::Error {
     match answer {
-        Answer::Refused(why) if why == NO_ADMIN => anyhow::anyhow!(
+        Answer::Refused(why) if why.denial() == Some(Denial::NoAdmin) => anyhow::anyhow!(
             "the registry refuses: {why}. If this key is a present admin's, the replicas have another \
-             history's disks: see \"Rival admins\" in docs/recovery.md"
+             history's disks: see \"Rival admins\" in docs/operate/recovery.md"
         ),
         Answer::Refused(why) => anyhow::anyhow!("the registry refuses: {why}"),
         Answer::Pending(why) => unavailable(&why),

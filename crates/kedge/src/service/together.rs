@@ -5,8 +5,8 @@ pub mod kinds;
 use std::time::SystemTime;
 
 use futures_util::{Stream, StreamExt as _, stream};
-use kedge_client::{Client, Code, Error, Part, Write, Written};
-use kedge_core::write::{fitting, which_part};
+use kedge_client::{Client, Code, Error, FailedPart, Part, Write, Written};
+use kedge_core::write::fitting;
 
 use super::patience::Patience;
 
@@ -104,9 +104,9 @@ async fn write_together(
         if let Err(error) = &written
             && parts.len() > 1
         {
-            match (error.code, which_part(&error.message)) {
-                (Code::VersionMismatch, Some((place, why))) => {
-                    outcomes.push((parts.remove(place).name, Err(Error::new(error.code, why))));
+            match (error.code, error.part.as_deref()) {
+                (Code::VersionMismatch, Some(FailedPart { place, why })) => {
+                    outcomes.push((parts.remove(*place).name, Err(Error::new(error.code, why))));
                     groups.push(parts);
                     continue;
                 }

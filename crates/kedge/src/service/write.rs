@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use clap::{ArgGroup, Args};
 use kedge_client::{Client, Condition, Part, Write};
-use kedge_core::{limits::MAX_VALUE_BYTES, write::which_part};
+use kedge_core::limits::MAX_VALUE_BYTES;
 
 use crate::{exit::invalid, report::print_line};
 
@@ -53,8 +53,8 @@ impl WriteAll {
             ..Write::batch(parts.clone())
         };
         let written = client.write(write).await.map_err(|mut error| {
-            if let Some((place, why)) = which_part(&error.message) {
-                error.message = format!("{:?}: {why}", parts[place].name);
+            if let Some(failed) = &error.part {
+                error.message = format!("{:?}: {}", parts[failed.place].name, failed.why);
             }
             error
         })?;

@@ -57,6 +57,8 @@ pub struct Server {
     /// Only a witness has one.
     #[serde(default)]
     pub address: String,
+    /// Only a node has one, with `--vault-ports`.
+    pub vault_url: Option<String>,
     pub metrics: String,
     pub pid: u32,
     pub data: PathBuf,

@@ -1,4 +1,4 @@
-//! Holds each exchange of these tests to `docs/openapi.yaml`.
+//! Holds each exchange of these tests to `docs/reference/openapi.yaml`.
 
 use std::sync::LazyLock;
 
@@ -10,7 +10,7 @@ use crate::{
 };
 
 static DOCUMENT: LazyLock<Value> = LazyLock::new(|| {
-    serde_norway::from_str(include_str!("../../../../docs/openapi.yaml")).unwrap()
+    serde_norway::from_str(include_str!("../../../../docs/reference/openapi.yaml")).unwrap()
 });
 
 pub fn check_exchange(method: &str, target: &str, sent: &[u8], answer: &Answer) {

@@ -1,7 +1,8 @@
 //! Questions to a cluster, and the answers that a release gave to them.
 
 use std::{
-    fs,
+    env,
+    fs::{self, File},
     path::{Path, PathBuf},
     process::Command,
 };
@@ -9,10 +10,11 @@ use std::{
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::common::{Cluster, Curl, Ran, Run, Running, kedge, wait_until};
+use crate::common::{Cluster, Curl, Ran, Run, Running, kedge, wait_for, wait_until};
 
 pub const DEMO: &str = "dev/apps/demo.toml";
 const CHECKER: &str = "drill/checker.toml";
+pub const WITNESSES: [&str; 3] = ["witnesses/a", "witnesses/b", "witnesses/c"];
 
 pub fn archive_of(release: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/recorded/{release}.tar.gz"))
@@ -39,6 +41,31 @@ pub fn run_the_drill(cluster: &Cluster) -> [Running; 3] {
         kedge(&checker).args(["get", "last"]).run().text() == "write"
     });
     servers
+}
+
+/// Those that a cluster's folder has, running.
+pub struct Witnesses {
+    _running: Vec<Running>,
+    /// An archive's have fixed addresses, so its clusters take turns.
+    _turn: Option<File>,
+}
+
+impl Witnesses {
+    pub fn run(cluster: &Cluster) -> Self {
+        let folders = WITNESSES.map(|it| cluster.path(it));
+        let turn = fs::read_to_string(folders[0].join("data/id"))
+            .ok()
+            .map(|id| {
+                let file =
+                    File::create(env::temp_dir().join(format!("kedge-witness-{}", id.trim())));
+                file.and_then(|it| it.lock().map(|()| it)).unwrap()
+            });
+        let folders = folders.iter().filter(|it| it.exists());
+        Self {
+            _running: folders.map(|it| Running::serve("witness", it)).collect(),
+            _turn: turn,
+        }
+    }
 }
 
 /// `known.json`
@@ -71,6 +98,8 @@ pub enum Question {
     },
     /// A path of Vault's interface, under `/v1/`.
     Vault(String),
+    /// An app, and such a path at a key node's port.
+    Port(String, String),
     /// An AWS call's target and input.
     Aws(String, Value),
 }
@@ -81,6 +110,7 @@ pub struct Asker {
     folder: PathBuf,
     pub agent: Curl,
     _agent: Running,
+    port: Option<Curl>,
 }
 
 impl Asker {
@@ -91,7 +121,10 @@ impl Asker {
         let running = Running::start(&mut command, &cluster.path("agent.log"));
         let agent = Curl::through(&socket);
         wait_until("the agent", || agent.derive("db").status == 200);
+        let manifest = &cluster.manifest;
+        let port = |url: &String| Curl::new(&manifest.ca, &manifest.apps["demo"].pem, url);
         Self {
+            port: manifest.nodes[0].vault_url.as_ref().map(port),
             executable: executable.into(),
             folder: cluster.path(""),
             agent,
@@ -104,6 +137,22 @@ impl Asker {
         command.current_dir(&self.folder);
         command.args(["--profile", profile]).args(line.split(' '));
         command.feed(input)
+    }
+
+    pub fn port(&self) -> &Curl {
+        self.port.as_ref().expect("a port for Vault's clients")
+    }
+
+    /// Returns the header with its token.
+    pub fn log_in(&self, app: &str) -> Option<String> {
+        let jwt = fs::read_to_string(self.folder.join("pod.jwt")).unwrap();
+        let body = json!({"role": app, "jwt": jwt}).to_string();
+        let answer = (self.port()).request("POST", "/v1/auth/pods/login", &[], body.as_bytes());
+        let token = (![0, 503].contains(&answer.status)).then(|| answer.json())?;
+        let token = token["auth"]["client_token"]
+            .as_str()
+            .unwrap_or_else(|| panic!("{token}"));
+        Some(format!("X-Vault-Token: {token}"))
     }
 
     pub fn ask(&self, question: &Question) -> Value {
@@ -120,6 +169,11 @@ impl Asker {
             }
             Question::Vault(path) => {
                 let answer = self.agent.request("GET", &format!("/v1/{path}"), &[], b"");
+                json!({"status": answer.status, "data": answer.json()["data"]})
+            }
+            Question::Port(app, path) => {
+                let token = wait_for("a login", || self.log_in(app));
+                let answer = (self.port()).request("GET", &format!("/v1/{path}"), &[&token], b"");
                 json!({"status": answer.status, "data": answer.json()["data"]})
             }
             Question::Aws(target, input) => {

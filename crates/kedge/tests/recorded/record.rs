@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::{
-    questions::{Asker, DEMO, Known, Question, archive_of},
+    questions::{Asker, DEMO, Known, Question, WITNESSES, archive_of},
     recorder::{ADMIN, OTHER, Recorder, command},
 };
 use crate::common::{Cluster, KEDGE, Run, Server, archive::tar, wait_until};
@@ -26,7 +26,7 @@ fn go_back(folder: &Path) {
 }
 
 impl Recorder {
-    fn servers(&self) -> Vec<Server> {
+    pub fn servers(&self) -> Vec<Server> {
         let manifest = &self.cluster.manifest;
         [&manifest.registry[..], &manifest.nodes[..3]].concat()
     }
@@ -281,7 +281,7 @@ fn record_this_release() {
     let version = Command::new(&executable).arg("--version").run().ok();
     let archive = archive_of(version.split_whitespace().nth(1).unwrap());
     assert!(!archive.exists(), "a release's archive is never replaced");
-    let cluster = Cluster::of_release_with(&executable, &["--nodes", "4"]);
+    let cluster = Cluster::of_release_with(&executable, &["--nodes", "4", "--vault-ports"]);
     let mut it = Recorder {
         asker: Asker::new(&executable, &cluster),
         cluster,
@@ -302,6 +302,11 @@ fn record_this_release() {
     it.lose_a_write();
     it.keep_one_of_two_histories();
     it.drop_a_member();
+    it.hand_over_a_trail();
+    let mut access = it.map_roles_and_choices();
+    access.extend(it.open_vaults_port());
+    access.extend(it.limit_a_duty());
+    let witnesses = it.name_witnesses();
     it.admin("backup --out backups/full");
     it.restore_a_key("backups/full");
     let last_generation = it.rotate();
@@ -313,15 +318,17 @@ fn record_this_release() {
 
     let mut data = std::mem::take(&mut it.data);
     data.push(command(OTHER, "derive db", ""));
-    let access = [
+    let by_certificate = [
         ("narrow.toml", "get db/password"),
         ("narrow.toml", "get binary"),
         ("revoked.toml", "get db/password"),
         (OTHER, "history kept"),
     ];
+    access.extend(by_certificate.map(|(profile, line)| command(profile, line, "")));
     let trails = Vec::from_iter((0..4).map(|n| format!("dev/cluster/node-{n}/data"))).join(" ");
     let records = [
         "node list",
+        "vault show",
         "app list",
         "app role demo",
         "app role filed",
@@ -330,11 +337,13 @@ fn record_this_release() {
         "ca list",
         "delegate list",
         "secret list",
+        "admin log --machines",
+        &format!("audit find --request-id handed {trails}"),
         &format!("audit find --name deleted {trails}"),
     ];
     let mut known = Known {
         data: it.answers(data),
-        access: it.answers(access.map(|(profile, line)| command(profile, line, ""))),
+        access: it.answers(access),
         records: it.answers(records.map(|line| command(ADMIN, line, ""))),
         last_version,
         last_generation,
@@ -342,16 +351,23 @@ fn record_this_release() {
     };
     let nodes = &mut known.records[0].1["printed"][0];
     *nodes = json!({"dropped": nodes["dropped"]});
-    // The rest of that answer counts the trails, which grow.
-    let found = &mut known.records.last_mut().unwrap().1["printed"][0];
-    assert!(found["found"][1].is_object(), "{found}");
-    *found = json!({"whole": found["whole"], "found": found["found"]});
+    // That list empties within an hour.
+    let port = known.records[1].1["printed"][0].as_object_mut().unwrap();
+    assert_eq!(port.remove("ended_tokens"), Some(json!(1)));
+    // The rest of those answers counts the trails, which grow.
+    for ((_, answer), least) in known.records.iter_mut().rev().zip([2, 1]) {
+        let found = &mut answer["printed"][0];
+        assert!(found["found"][least - 1].is_object(), "{found}");
+        *found = json!({"whole": found["whole"], "found": found["found"]});
+    }
     let known = serde_json::to_string_pretty(&known).unwrap();
     fs::write(it.cluster.path("known.json"), known).unwrap();
-    it.cut_the_power();
+    it.end_without_a_replica();
+    drop(witnesses);
     it.cluster.dev.stop(Signal::TERM);
     let kept = "known.json backups dev/dev.toml dev/cluster dev/apps second.toml dismissed.toml \
-                auditor.toml job.toml narrow.toml narrow.pem revoked.toml revoked.pem drill";
-    let kept = Vec::from_iter(kept.split(' '));
+                auditor.toml job.toml narrow.toml narrow.pem revoked.toml revoked.pem drill \
+                pod.jwt pod.toml chooser.toml engineer.toml on-call.toml on-call.pem";
+    let kept = Vec::from_iter(kept.split(' ').chain(WITNESSES));
     tar(&it.cluster, &["-czf"], &archive, &kept);
 }

@@ -232,7 +232,7 @@ mod in_a_mount_namespace {
             servers(&cluster).iter().for_each(|it| cluster.restart(it));
             await_writes(&cluster, holder);
             let curl = cluster.curl("demo", holder);
-            // On these links service can lapse again. See docs/known-issues.md.
+            // On these links service can lapse again. See docs/reference/known-issues.md.
             let answer =
                 |name: &str| Some(curl.get(name).status).filter(|it| !matches!(it, 503 | 504));
             assert!(has_the_bulk(|name| wait_for("a read", || answer(name))));

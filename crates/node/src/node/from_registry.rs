@@ -108,7 +108,7 @@ impl Node {
                 self.cx.gate.distances.note_registry(leader, quorum);
             }
             ToNode::Denied(refusal) => {
-                self.knowledge.is_disputed = false;
+                self.knowledge.note_dispute(false);
                 self.enrolment.on_denied(refusal.clone());
                 self.tell_what_it_remembers(slot, &refusal);
             }
@@ -125,7 +125,7 @@ impl Node {
                 self.rounds.want();
             }
             ToNode::Ruling(id, _) => self.dockets.close(slot, id),
-            ToNode::Disputed => self.knowledge.is_disputed = true,
+            ToNode::Disputed => self.knowledge.note_dispute(true),
             ToNode::Confirmed(confirmed) => self.on_confirmed(slot, *confirmed),
             ToNode::Stands(round, horizon) => {
                 self.replicas.on_stand(slot, self.cx.now);
@@ -217,7 +217,7 @@ impl Node {
             return;
         };
         self.replicas.forgive(slot);
-        self.knowledge.is_disputed = false;
+        self.knowledge.note_dispute(false);
         let is_whole = matches!(view, Some(ViewUpdate::Whole(_)));
         if !self.believes(&stamp, view, &round.known) {
             self.role.step_down();

@@ -1,10 +1,14 @@
-//! A block's writes are answered, and shown to readers, only once this node's disk *marks* it as anchored.
+//! A block's writes are answered, and shown to readers, only once a majority knows of it and this node's disk *marks*
+//! it as anchored.
 //!
 //! The registry's disks may go back, and a block that is merely stored looks like one that a failover dropped.
 
 use std::{collections::VecDeque, time::Duration};
 
-use kedge_core::{log::Block, timing::CONFIRM_PATIENCE};
+use kedge_core::{
+    log::{Block, Header},
+    timing::CONFIRM_PATIENCE,
+};
 use kedge_store::Store;
 
 use crate::context::Context;
@@ -30,9 +34,20 @@ pub(super) struct Marks {
     next_epoch: Option<(u64, u64)>,
 }
 
+/// How far a majority has come in this term's chain.
+#[derive(Clone, Copy)]
+pub(super) struct Majority {
+    pub term: u64,
+    pub stored: u64,
+    /// Stored, or remembered as anchored. Reads go by this.
+    pub known: u64,
+}
+
 struct Awaited {
     /// The lowest block that waits for it.
     height: u64,
+    /// The term and height of the last block that a majority must know of.
+    last: (u64, u64),
     /// Its number among the gate's unmarked changes, and the version after it.
     change: u64,
     version: u64,
@@ -56,19 +71,16 @@ impl Marks {
             let hold = Some(gap)
                 .filter(|it| *it < LONGEST_HOLD)
                 .unwrap_or_default();
-            self.push(header.height, change, header.version, hold, cx);
+            self.push(header.height, change, header, hold, cx);
         }
     }
 
     /// For a state that was opened or jumped to.
     pub fn start_at(&mut self, store: &Store, cx: &Context) {
-        self.push(
-            1,
-            cx.gate.unmarked.change_all(),
-            store.applied().version,
-            Duration::ZERO,
-            cx,
-        );
+        let header = store.applied();
+        // After a recovery, no majority may ever reach the earlier ones' heights.
+        (self.awaited.iter_mut()).for_each(|it| it.last = (header.term, header.height));
+        self.push(1, cx.gate.unmarked.change_all(), header, Duration::ZERO, cx);
     }
 
     pub fn on_closed(&mut self, cx: &Context) {
@@ -79,11 +91,11 @@ impl Marks {
         }
     }
 
-    /// `stored` is the height that a majority has stored, and `tip` that of this node's highest block.
+    /// `tip` is the height of this node's highest block.
     pub fn advance(
         &mut self,
         store: &mut Store,
-        stored: u64,
+        majority: Majority,
         tip: u64,
         has_requests: bool,
         cx: &mut Context,
@@ -97,9 +109,15 @@ impl Marks {
             it.position.get_or_insert_with(|| store.position());
             it.tip = cx.due(it.applied_at + SLOW_DISK).then_some(tip);
         }
+        // † First, or a process that wakes from a pause would send answers that it read before.
+        if (self.awaited.front()).is_some_and(|it| cx.due(it.applied_at + CONFIRM_PATIENCE)) {
+            cx.gate.unmarked.abandon();
+        }
         let is_marked = |it: &mut Awaited| {
-            it.position.is_some_and(|it| store.is_durable(it))
-                || it.tip.is_some_and(|tip| tip < stored)
+            // † The registry may only carry it. A roll call can do without a minority, and so without all who know of it.
+            let is_known = it.last.0 <= majority.term && it.last.1 <= majority.known;
+            let is_durable = it.position.is_some_and(|it| store.is_durable(it));
+            is_known && (is_durable || it.tip.is_some_and(|tip| tip < majority.stored))
         };
         if let Some(last) = std::iter::from_fn(|| self.awaited.pop_front_if(is_marked)).last() {
             cx.gate.unmarked.on_marked(last.change, last.version);
@@ -112,13 +130,6 @@ impl Marks {
         {
             store.require_applied();
             self.required = last.change;
-        }
-        if self
-            .awaited
-            .front()
-            .is_some_and(|it| cx.due(it.applied_at + CONFIRM_PATIENCE))
-        {
-            cx.gate.unmarked.on_stuck();
         }
     }
 
@@ -138,12 +149,13 @@ impl Marks {
         (self.awaited.front()).map_or(stored, |it| stored.min(it.height - 1))
     }
 
-    fn push(&mut self, height: u64, change: u64, version: u64, hold: Duration, cx: &Context) {
-        self.version = Some(version);
+    fn push(&mut self, height: u64, change: u64, last: &Header, hold: Duration, cx: &Context) {
+        self.version = Some(last.version);
         self.awaited.push_back(Awaited {
             height,
+            last: (last.term, last.height),
             change,
-            version,
+            version: last.version,
             position: None,
             sync_at: cx.now + hold,
             applied_at: cx.now,

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use kedge_core::{
+    format::Format,
     ids::IncarnationId,
     seats::Seats,
     session::{Links, Reach, ToRegistry},
@@ -43,6 +44,8 @@ pub(super) struct Reaching {
     slots_then: usize,
     /// The better linked half of the majority that the registry last found this node in, and when it was asked.
     majority: Option<(Seats, Duration)>,
+    /// The height of this branch that the registry has found a majority to remember.
+    pub remembered: u64,
     /// When this node took up the registry's present branch.
     began_at: Duration,
     next_answer: Duration,
@@ -209,6 +212,7 @@ impl Node {
                 Some(opening) => self.bound_of_the_tail(opening),
                 None => self.tail().version(),
             },
+            remembered: (self.cx.view.format >= Format::V7).then_some(self.knowledge.stamp.head),
         };
         let replica = self.replicas.best(self.cx.now);
         self.cx.tell_registry(replica, ToRegistry::Links(links));
@@ -291,6 +295,13 @@ impl Node {
         } else {
             company.prove(at);
             self.reaching.majority = Some((reach.seats, asked_at));
+            let remembered = match self.cx.view.format >= Format::V7 {
+                true => reach.remembered,
+                // No server tells. A majority that is in touch with the registry has most likely heard of the head.
+                false => Some(self.knowledge.stamp.head),
+            };
+            let height = remembered.map_or(0, |it| it.height);
+            self.reaching.remembered = self.reaching.remembered.max(height);
         }
     }
 }

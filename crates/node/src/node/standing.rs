@@ -19,6 +19,7 @@ use super::Node;
 use crate::join::seeds::Seeds;
 use crate::{
     context::Context,
+    knowledge::Trust,
     serve::gate::{RightToDerive, RightToRead, RightToWrite, Standing},
 };
 
@@ -315,16 +316,18 @@ impl Node {
         }
 
         require(!self.role.is_fenced(), Refusal::Fenced)?;
-        require(!self.knowledge.is_stranger(), Refusal::Stranger)?;
-        require(
-            !self.knowledge.is_rolled_back(),
-            Refusal::RegistryRolledBack,
-        )?;
-        if self.knowledge.is_astray {
-            let why = "it has heard replicas on old disks, and only a new boot can follow the present ones";
-            return Err(Refusal::Rejected(why.into()));
+        match self.knowledge.trust() {
+            Trust::Stranger { .. } => return Err(Refusal::Stranger),
+            Trust::Refusing { .. } | Trust::Objecting { .. } => {
+                return Err(Refusal::RegistryRolledBack);
+            }
+            Trust::Following | Trust::Disputed if self.knowledge.is_astray => {
+                let why = "it has heard replicas on old disks, and only a new boot can follow the present ones";
+                return Err(Refusal::Rejected(why.into()));
+            }
+            Trust::Disputed => return Err(Refusal::Disputed),
+            Trust::Following => {}
         }
-        require(!self.knowledge.is_disputed, Refusal::Disputed)?;
         self.reason_to_stay_out().map_or(enrolment, Err)?;
         // Alone, it keeps that disk for good, and `status` must then advise a recovery.
         let is_given_up = self.disk.is_given_up() && self.cx.is_member();

@@ -1,4 +1,5 @@
-//! Which keys have changed in blocks that this node's disk has yet to mark as anchored. Any thread may ask.
+//! Which keys have changed in blocks that a majority has yet to know of, or this node's disk to mark as anchored. Any
+//! thread may ask.
 //!
 //! A read looks here *after* it has read the state, and its answer then waits for the mark. Reading again
 //! instead would never end for a key that is written all the time.
@@ -49,9 +50,8 @@ pub(crate) struct Unmarked {
 #[derive(Default)]
 struct Waiting {
     wakers: BTreeMap<u64, Vec<Waker>>,
-    /// The store of the changes through this one was closed.
+    /// No answer waits for the changes through this one.
     abandoned: u64,
-    is_stuck: bool,
 }
 
 /// What an answer depends on.
@@ -125,11 +125,10 @@ impl Unmarked {
         }
         poll_fn(|task| {
             let mut waiting = self.waiting();
-            let is_marked = change <= self.marked.load(Relaxed);
-            if change <= waiting.abandoned || (waiting.is_stuck && !is_marked) {
-                let why = "this node's disk has not recorded the latest writes; try another node";
+            if change <= waiting.abandoned {
+                let why = "this node's disk, or most nodes, have not recorded the latest writes; try another node";
                 return Poll::Ready(Err(Error::new(Code::Unavailable, why)));
-            } else if is_marked {
+            } else if change <= self.marked.load(Relaxed) {
                 return Poll::Ready(Ok(()));
             }
             waiting
@@ -148,21 +147,13 @@ impl Unmarked {
     }
 
     pub fn on_marked(&self, change: u64, version: u64) {
-        let mut waiting = self.waiting();
+        let waiting = self.waiting();
         self.marked_version.store(version, Release);
         self.marked.store(change, Release);
-        waiting.is_stuck = false;
         wake_through(change, waiting);
     }
 
-    /// Fails those that wait, until the next mark.
-    pub fn on_stuck(&self) {
-        let mut waiting = self.waiting();
-        waiting.is_stuck = true;
-        wake_through(self.last.load(Relaxed), waiting);
-    }
-
-    /// No change so far will be marked.
+    /// Fails the answers that wait for any change so far, or come to.
     pub fn abandon(&self) {
         let mut waiting = self.waiting();
         waiting.abandoned = self.last.load(Relaxed);

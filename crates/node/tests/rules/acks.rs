@@ -275,9 +275,9 @@ fn offered_a_copy(missed: u64) -> (Script, Block) {
     offer_a_copy(Script::serving(), missed)
 }
 
-fn offer_a_copy(mut script: Script, missed: u64) -> (Script, Block) {
+pub fn offer_a_copy(mut script: Script, missed: u64) -> (Script, Block) {
     let carried = block(Header {
-        height: 5,
+        height: script.header.height + 4,
         digest: Digest([1; 16]),
         ..script.header.clone()
     });

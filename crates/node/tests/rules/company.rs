@@ -50,6 +50,7 @@ fn a_majority_for_keys_lets_no_node_read() {
             id: next_links(&mut script).id,
             seats: Default::default(),
             is_for_keys_only,
+            remembered: None,
         };
         script.tell(ToNode::Reach(reach));
         assert_eq!(script.node.gate().standing().derive_refusal(), None);
@@ -85,6 +86,7 @@ fn a_node_whose_store_is_opening_gives_no_keys_under_a_registry_that_is_behind_i
             id: script.now.as_micros() as u64,
             seats: Default::default(),
             is_for_keys_only: true,
+            remembered: None,
         }));
         let refusal = is_rolled_back.then_some(&Refusal::RegistryRolledBack);
         assert_eq!(script.node.gate().standing().derive_refusal(), refusal);
@@ -103,6 +105,7 @@ fn a_node_that_could_not_read_its_log_gives_no_keys_before_its_store_opens() {
         id: script.now.as_micros() as u64,
         seats: Default::default(),
         is_for_keys_only: true,
+        remembered: None,
     }));
     let standing = script.node.gate().standing();
     assert_eq!(standing.derive_refusal(), Some(&Refusal::Opening));
@@ -184,6 +187,7 @@ fn the_round_that_ends_an_outage_brings_the_leases_and_they_wait_for_a_majority(
         id: next_links(&mut script).id,
         seats: Default::default(),
         is_for_keys_only: false,
+        remembered: None,
     };
     script.tell(ToNode::Reach(reach));
     let Some(Reply::Confirmed {

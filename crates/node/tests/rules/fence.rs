@@ -170,3 +170,16 @@ fn a_fenced_node_asks_another_replica_for_keys_when_one_is_silent() {
     }
     assert!(asked.len() > 1, "{asked:?}");
 }
+
+#[test]
+fn a_new_boot_has_run_on_only_once_a_registry_that_is_not_in_doubt_has_confirmed_it() {
+    for is_in_doubt in [true, false] {
+        let mut script = Script::serving();
+        if is_in_doubt {
+            script.start_cold(1 << 21);
+        }
+        script.reboot();
+        (0..2).for_each(|_| script.confirm());
+        assert_eq!(script.fence().was_paused, is_in_doubt);
+    }
+}

@@ -84,6 +84,23 @@ fn a_joiner_claims_to_store_blocks_only_while_it_acknowledges_them() {
     assert!(!claims_to_store(&report_after(&mut script, is_cut_off)));
 }
 
+/// The stored height may be waiting for its ack, and would then never show that it lags.
+#[test]
+fn a_joiner_that_withholds_an_ack_says_at_once_that_it_is_idle() {
+    let mut script = joiner();
+    report_after(&mut script, Script::commit);
+    script.pass(SECOND);
+    let (mut script, skipped) = crate::acks::offer_a_copy(script, 1);
+    let next = child_of(skipped.header());
+    script.spread(&next);
+    script.pass(10 * MOMENT);
+    assert!(!script.has_acked(&next));
+    assert!(reports(&script).last().unwrap().is_idle);
+
+    script.anchor(&skipped);
+    assert!(claims_to_store(&report_after(&mut script, Script::commit)));
+}
+
 #[test]
 fn an_idle_joiner_tells_its_true_state() {
     let mut script = joiner();

@@ -151,7 +151,7 @@ fn changes_at_once_share_a_wait_and_leave_no_gap() {
     assert_eq!(numbers(KeyChange::Rotate), [2, 3, 4]);
 }
 
-/// A known issue: see docs/numbers.md. Vault's clients compute these numbers, so they can't leap.
+/// A known issue: see docs/internals/numbers.md. Vault's clients compute these numbers, so they can't leap.
 #[test]
 #[should_panic(expected = "one number for two values")]
 fn known_issue_vaults_kv_numbers_repeat_after_an_unnoticed_rollback() {

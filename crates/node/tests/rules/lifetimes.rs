@@ -300,7 +300,7 @@ fn full_disks_take_keyed_deletes_of_nothing_as_fast_as_their_keys_end() {
     }
 }
 
-/// A known issue: see docs/known-issues.md. Each needs its key stored.
+/// A known issue: see docs/reference/known-issues.md. Each needs its key stored.
 #[test]
 #[should_panic(expected = "a delete is refused")]
 fn known_issue_a_flood_of_keyed_deletes_of_nothing_is_refused_on_full_disks() {
@@ -986,7 +986,7 @@ fn a_correction_keeps_an_end_that_a_writer_has_worked_out_by_the_wrong_time() {
     assert!(scene.has_at(START + 30 * DAY, "token"));
 }
 
-/// A known issue: see docs/time.md. To shorten it would break the two tests above.
+/// A known issue: see docs/internals/time.md. To shorten it would break the two tests above.
 #[test]
 #[should_panic(expected = "it outlives its ttl")]
 fn known_issue_an_undated_lifetime_that_began_while_time_was_ahead_ends_late() {

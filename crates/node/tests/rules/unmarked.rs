@@ -1,4 +1,4 @@
-//! What was read is shown only once the node's disk has marked its block as anchored.
+//! What was read is shown only once a majority has stored its block, and the node's disk has marked that as anchored.
 
 use std::{
     pin::{Pin, pin},
@@ -15,6 +15,7 @@ use kedge_core::{
     log::Block,
     named::{KeyChange, KeyOp, KeyUse, Kind},
     query::{Query, Values},
+    session::{Reach, ToNode},
     timing::CONFIRM_PATIENCE,
     write::{Action, Condition, Write},
 };
@@ -34,6 +35,12 @@ fn change_key(change: KeyChange) -> Write {
 
 /// A node that has the secrets `a` and `b` and the key `k`, and has applied this write while its disk stands still.
 fn after(write: Write) -> (Script, Permit) {
+    after_it_is(Script::anchor, write)
+}
+
+type Anchoring = fn(&mut Script, &Block);
+
+fn after_it_is(anchor: Anchoring, write: Write) -> (Script, Permit) {
     let mut scene = Scene::new();
     for earlier in [
         put("a"),
@@ -43,7 +50,7 @@ fn after(write: Write) -> (Script, Permit) {
         scene.write(earlier).into_result().unwrap();
     }
     let mut script = scene.script;
-    apply(&mut script, write);
+    apply(&mut script, anchor, write);
     let (token, read, nonces) = (0, true, None);
     script.handle(Event::Request(Request::Confirm {
         token,
@@ -58,7 +65,7 @@ fn after(write: Write) -> (Script, Permit) {
     (script, permit.unwrap())
 }
 
-fn apply(script: &mut Script, write: Write) {
+fn apply(script: &mut Script, anchor: Anchoring, write: Write) {
     script.outputs.clear();
     script.handle(Event::Request(Request::Write {
         token: 1,
@@ -69,7 +76,7 @@ fn apply(script: &mut Script, write: Write) {
     }));
     let block = crate::leaps::await_decision(script);
     script.held_syncs = Some(Vec::new());
-    script.anchor(&block);
+    anchor(script, &block);
     script.confirm();
     assert!(script.has_applied(&block) && !block.is_empty());
 }
@@ -127,6 +134,54 @@ fn only_reads_that_touch_an_unmarked_block_wait() {
 }
 
 #[test]
+fn a_write_is_answered_only_once_its_block_is_marked() {
+    let (mut script, _) = after(put("a"));
+    let is_answered = |script: &Script| {
+        (script.replies()).any(|it| matches!(it, Reply::Written { result: Ok(_), .. }))
+    };
+    script.pass(SECOND);
+    assert!(!is_answered(&script));
+    finish_all_syncs(&mut script);
+    assert!(is_answered(&script));
+}
+
+#[test]
+fn a_write_that_the_registry_only_carries_is_not_shown() {
+    let (mut script, permit) = after_it_is(Script::carry, put("a"));
+    finish_all_syncs(&mut script);
+    let caller = &caller();
+    let waiting = || {
+        let get = |name| waits(&permit, |it| it.get(caller, name, Which::Current));
+        let list = waits(&permit, |it| it.list(caller, "", None, 10));
+        [get("a"), get("b"), list]
+    };
+    assert_eq!(waiting(), [true, false, true]);
+    script.stamp.stored = script.stamp.head.height;
+    script.confirm();
+    assert_eq!(waiting(), [false; 3]);
+}
+
+#[test]
+fn a_carried_write_is_shown_once_a_majority_remembers_it_but_not_answered() {
+    let (mut script, permit) = after_it_is(Script::carry, put("a"));
+    finish_all_syncs(&mut script);
+    let head = script.stamp.head;
+    let mut earlier = head;
+    earlier.height -= 1;
+    for remembered in [None, Some(earlier), Some(head)] {
+        script.tell(ToNode::Reach(Reach {
+            id: script.now.as_micros() as u64,
+            seats: Default::default(),
+            is_for_keys_only: false,
+            remembered,
+        }));
+        let list = waits(&permit, |it| it.list(&caller(), "", None, 10));
+        assert_eq!(list, remembered != Some(head));
+    }
+    assert!(!(script.replies()).any(|it| matches!(it, Reply::Written { .. })));
+}
+
+#[test]
 fn a_read_is_woken_by_its_own_mark_although_the_secret_is_written_again() {
     struct Flag(AtomicBool);
     impl Wake for Flag {
@@ -142,7 +197,7 @@ fn a_read_is_woken_by_its_own_mark_although_the_secret_is_written_again() {
 
     finish_all_syncs(&mut script);
     script.held_syncs = None;
-    apply(&mut script, put("a"));
+    apply(&mut script, Script::anchor, put("a"));
     assert!(woken.0.load(SeqCst));
     assert_eq!(poll(wait, &waker), Poll::Ready(Ok(())));
 }
@@ -156,6 +211,23 @@ fn a_read_is_refused_if_no_mark_comes() {
         poll(pin!(permit.marked()), Waker::noop()),
         Poll::Ready(Err(Code::Unavailable))
     );
+}
+
+#[test]
+fn a_read_from_before_a_pause_is_refused_although_the_word_of_its_block_is_first_to_come() {
+    let (mut script, permit) = after_it_is(Script::carry, put("a"));
+    finish_all_syncs(&mut script);
+    permit.get(&caller(), "a", Which::Current).unwrap();
+    script.now += CONFIRM_PATIENCE;
+    script.stamp.stored = script.stamp.head.height;
+    script.tell(ToNode::Notice(script.stamp));
+    assert_eq!(
+        poll(pin!(permit.marked()), Waker::noop()),
+        Poll::Ready(Err(Code::Unavailable))
+    );
+    let anew = permit.clone();
+    anew.get(&caller(), "a", Which::Current).unwrap();
+    assert!(anew.is_marked());
 }
 
 #[test]

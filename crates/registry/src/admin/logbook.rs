@@ -10,7 +10,7 @@ use kedge_core::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Action, Call, Highest, NEWER_ADMINS, Order, Receipts, Recover, Revocation, Rosters, Status,
+    Action, Call, Highest, Obstacle, Order, Receipts, Recover, Revocation, Rosters, Status,
     rosters::Shrinkage,
 };
 
@@ -194,7 +194,9 @@ impl Logbook {
         let order = Order::new(Action::Recover(recover), status, nonce);
         let mut line = self.line_for(trust, key, Some(&status.view));
         // The founding that put this line first may itself have been rolled back.
-        if (status.recovery.as_ref()).is_some_and(|it| it.starts_with(NEWER_ADMINS)) {
+        if let Some(Obstacle::NewerAdmins { .. }) =
+            status.recovery.as_ref().and_then(|it| it.obstacle())
+        {
             let mut longer = self.lines_of(trust, key).filter(|it| it.len() > line.len());
             line = longer
                 .find(|it| extends(it, &line))

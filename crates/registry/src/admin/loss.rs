@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct Loss {
     /// The block to resume from.
     pub keeps: Head,
-    /// It has every acknowledged write up to this version.
+    /// It has every acknowledged write up to this version, unless `is_damaged`.
     pub version: u64,
     /// The height of the highest anchored block that it may lack. `None` if no record is left.
     pub anchored: Option<u64>,
@@ -17,7 +17,12 @@ pub struct Loss {
     pub versions: Option<u64>,
     #[serde(with = "kedge_core::format::since_7")]
     pub missing: Option<Missing>,
+    /// Whether every state to go on from lacks records. Their nodes may not have all between them.
+    #[serde(with = "kedge_core::format::since_7")]
+    pub is_damaged: bool,
 }
+
+const DAMAGED: &str = "; and any record, however old, that is damaged on every node that answers, since none has a whole state";
 
 /// From the witnesses' note, if the registry lacks it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +65,8 @@ impl Loss {
             .versions
             .map(|it| format!(", at version {}", self.version.saturating_add(it)));
         let missing = self.missing.map(|it| it.to_string());
-        what + &String::from_iter([reached, more, missing].into_iter().flatten())
+        let damaged = self.is_damaged.then(|| DAMAGED.into());
+        what + &String::from_iter([reached, more, missing, damaged].into_iter().flatten())
     }
 }
 
@@ -83,6 +89,7 @@ impl fmt::Display for Loss {
         if let Some(count) = self.versions {
             write!(f, ", with {count} more versions")?;
         }
-        self.missing.map_or(Ok(()), |it| it.fmt(f))
+        self.missing.map_or(Ok(()), |it| it.fmt(f))?;
+        f.write_str(if self.is_damaged { DAMAGED } else { "" })
     }
 }

@@ -4,13 +4,19 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use kedge_core::{
     clock::Span,
-    format::since_4,
+    format::{Format, since_4},
     ids::{Hash, IncarnationId, NodeId, Nonce, PublicKey},
     session::Stamp,
     status::{Refusal, Report},
     view::View,
 };
 use serde::{Deserialize, Serialize};
+
+use super::{
+    grounds::{self, Obstacle},
+    sentences,
+    worded::Worded,
+};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Status {
@@ -39,7 +45,7 @@ pub struct Status {
     pub margin: Margin,
     pub removal: Option<Removal>,
     /// What a recovery under way waits for.
-    pub recovery: Option<String>,
+    pub recovery: Option<Worded<Obstacle>>,
     /// Those that this replica is configured with, and has tried.
     pub authorities: Vec<AuthorityStatus>,
     /// While the servers' clocks disagree.
@@ -77,6 +83,9 @@ pub struct Status {
     pub receipts: super::Receipts,
     #[serde(with = "kedge_core::format::since_7")]
     pub witnesses: WitnessReport,
+    /// See [`Self::awaited`], which also works at format 6.
+    #[serde(with = "kedge_core::format::since_7")]
+    pub(crate) called: Option<Vec<NodeId>>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,30 +109,30 @@ pub struct WitnessStatus {
     pub answers: bool,
 }
 
-const ROLL_CALL: &str = "start the members that have not answered";
-
-/// The roll call travels as text, since format 5 has no other room for it.
 impl Status {
-    pub(crate) fn blocked_by(awaited: &[NodeId]) -> Option<String> {
-        let ids = String::from_iter(awaited.iter().map(|it| format!(" {it:.12}")));
-        (!awaited.is_empty()).then(|| {
-            format!(
-                "{ROLL_CALL}; to go on without them, and give up whatever only they have, run \
-                 `kedge node remove --accept-loss{ids}`"
-            )
-        })
+    /// For a registry that has started cold, and waits for these members.
+    pub(crate) fn awaiting(mut self, members: Vec<NodeId>) -> Self {
+        if !members.is_empty() {
+            self.blocked = Some(grounds::roll_call(&members));
+            self.called = Some(members).filter(|_| self.view.format >= Format::V7);
+        }
+        self
     }
 
-    /// The next step, while a registry that has started cold waits for members.
+    /// The next step, while it does.
     pub fn roll_call(&self) -> Option<&str> {
-        (self.blocked.as_deref()).filter(|it| it.starts_with(ROLL_CALL))
+        self.called().and(self.blocked.as_deref())
     }
 
-    /// Those members.
+    /// Those members, in the order of their slots.
     pub fn awaited(&self) -> Vec<NodeId> {
-        let text = self.roll_call().unwrap_or_default();
+        let called = self.called().unwrap_or_default();
         let nodes = self.view.slots.values().map(|it| it.node);
-        Vec::from_iter(nodes.filter(|it| text.contains(&format!(" {it:.12}"))))
+        Vec::from_iter(nodes.filter(|it| called.contains(it)))
+    }
+
+    fn called(&self) -> Option<Vec<NodeId>> {
+        (self.called.clone()).or_else(|| sentences::awaited(self.blocked.as_ref()?, &self.view))
     }
 }
 

@@ -64,7 +64,7 @@ impl Registry {
         let newest = self.state().view.policy.custody.roots.later.last();
         let has_copies = newest.is_none_or(|it| it.copies.contains_key(&platform));
         sealed.map_or_else(
-            |why| Some(Answer::Refused(why)),
+            |why| Some(Answer::Refused(why.into())),
             |it| has_copies.then_some(Answer::Root(it)),
         )
     }

@@ -15,7 +15,7 @@ impl Registry {
     pub(super) fn receipt_for(&self, release: Hash) -> Answer {
         // † It completes a paper that no later order can take back.
         if self.state().view.policy.releases.get(&release) != Some(&ReleaseState::Allowed) {
-            return Answer::Refused(format!("no order has allowed release {release}"));
+            return Answer::Refused(format!("no order has allowed release {release}").into());
         }
         let key = self.root.signing_key();
         Answer::Receipt(key.signature(&self.trust.cluster(), &Listed(release)))

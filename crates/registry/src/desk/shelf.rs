@@ -138,9 +138,10 @@ impl Registry {
         };
         match self.shelf.opened.take_if(|(opened, _)| *opened == name) {
             Some((_, Some(records))) => Some(through(&mut records.iter())),
-            Some((_, None)) => Some(Answer::Pending(format!(
-                "no replica that answers has the file admin-log/{name}, with order {last}"
-            ))),
+            Some((_, None)) => Some(Answer::Pending(
+                format!("no replica that answers has the file admin-log/{name}, with order {last}")
+                    .into(),
+            )),
             None => {
                 self.start_job(name, None);
                 None

@@ -31,7 +31,7 @@ use witnesses::{Panel, Witness, Witnesses, is_revoked};
 
 use super::{claims, context::Context};
 use crate::{
-    admin::{Action, GOES_ON_SOON, Loss, Recover},
+    admin::{Action, Loss, Obstacle, Recover, Worded},
     state::{Adoption, Command, Recovery, Resumption, SignedOrder, State},
 };
 
@@ -49,7 +49,7 @@ const TWO_HISTORIES: &str = "the key nodes have served more than one history, an
 pub(super) struct Inquiry {
     pub attempt: Nonce,
     /// What it waits for, with the next step.
-    pub note: Option<String>,
+    pub note: Option<Worded<Obstacle>>,
     /// What it would lose, if it waits only for the admins to agree to that.
     pub loss: Option<Loss>,
     /// Whether a running replica has taken the order from the admins.
@@ -79,12 +79,13 @@ struct Review<'a> {
 
 /// Why there is no next step yet.
 struct Wait {
-    note: String,
+    note: Worded<Obstacle>,
     loss: Option<Box<Loss>>,
 }
 
 impl From<String> for Wait {
     fn from(note: String) -> Self {
+        let note = note.into();
         Self { note, loss: None }
     }
 }
@@ -295,7 +296,7 @@ impl Review<'_> {
         let may_be_new = sources.is_empty() && self.cx.genesis == Genesis::Unknown;
         if sources.len() > 1 {
             Err(format!(
-                "there is more than one master secret: {all}. See \"Two master secrets\" in docs/recovery.md"
+                "there is more than one master secret: {all}. See \"Two master secrets\" in docs/operate/recovery.md"
             ))
         } else if !best.secret.is_anchored() && !may_be_new {
             Err("no key node has shown a view with the master secret: start the key nodes".into())
@@ -362,7 +363,7 @@ impl Review<'_> {
         what: &str,
         answered: impl Fn(&Witness) -> bool,
         vouches: impl Fn(&Witness) -> bool,
-    ) -> Result<bool, String> {
+    ) -> Result<bool, Wait> {
         // A revoked member keeps its slot, since it may hold what the others lack.
         let members = (view.slots.values()).filter(|it| it.state == SlotState::Member);
         let members = Vec::from_iter(members.map(|slot| self.panel.witnesses.get(&slot.node)));
@@ -414,7 +415,7 @@ impl Review<'_> {
         } else if (all_answered && vouching > 0) || self.since_news() >= SETTLE {
             Ok(true)
         } else {
-            Err(format!("{progress}; the others get a moment more"))
+            Err(format!("{progress}; the others get a moment more").into())
         }
     }
 
@@ -422,7 +423,7 @@ impl Review<'_> {
         self.cx.since(self.inquiry.witnesses.news_at)
     }
 
-    fn accept_loss(&self, risk: String) -> Result<(), String> {
+    fn accept_loss(&self, risk: String) -> Result<(), Wait> {
         // An order that names its loss follows one that has had the long wait.
         let is_told = self.terms().is_some_and(|it| it.told.is_some());
         let patience = if is_told { SETTLE } else { SETTLE_FOR_LOSS };
@@ -431,14 +432,19 @@ impl Review<'_> {
                 true => " again, since the replica that took that order has restarted",
                 false => "",
             };
-            Err(format!("{risk}, or run `{}`{again}", self.losing_command()))
+            Err(format!("{risk}, or run `{}`{again}", self.losing_command()).into())
         } else if self.cx.since(self.inquiry.witnesses.met_at) < patience
             || self.since_news() < SETTLE
         {
-            Err(format!("{risk} now; {GOES_ON_SOON}"))
+            Err(self.wait_for(Obstacle::GoesOnSoon { risk }))
         } else {
             Ok(())
         }
+    }
+
+    fn wait_for(&self, obstacle: Obstacle) -> Wait {
+        let note = Worded::new(obstacle, self.cx.state().view.format);
+        Wait { note, loss: None }
     }
 
     /// Without its `--keep`, a repeat would keep another history, and without its `--dead` it would form no group.

@@ -44,7 +44,7 @@ use window::Window;
 
 use crate::{
     Registry,
-    admin::{Action, Loss},
+    admin::{Action, Loss, Obstacle, Worded},
     census::Census,
     message::Errand,
     state::{Command, Leap, SlotChanges, State},
@@ -210,7 +210,7 @@ impl Leader {
         self.departures.disconnected(peer, now);
     }
 
-    pub fn recovery_note(&self) -> Option<String> {
+    pub fn recovery_note(&self) -> Option<Worded<Obstacle>> {
         self.inquiry.as_ref()?.note.clone()
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kedge_consensus::Position;
 use kedge_core::{
-    branches::Mark,
+    branches::{Branch, Cause, Mark},
     custody::CustodyChange,
     ended::Ending,
     policy::PolicyChange,
@@ -100,9 +100,20 @@ impl State {
         // Nobody has yet agreed to what a recovery under way has adopted.
         let view = (self.recovery.as_ref()).map_or(&self.view, |it| &it.own_view);
         let admins = &view.policy.admins;
+        // A recovery may have gone on from less than the branches before it had.
+        let restart = |it: &Branch| {
+            let version = it
+                .version
+                .exact()
+                .filter(|_| it.cause == Cause::ColdStart)?;
+            let block = it.after;
+            Some(Written { block, version })
+        };
+        let restarts = view.branches.0.iter().rev().map_while(restart);
         Some(Note {
             rank: it.rank,
             written: it.written?,
+            restarts: restarts.take(Note::MAX_RESTARTS).collect(),
             ordered: it.ordered,
             actions: it.actions,
             founding: view.founding(),

@@ -767,6 +767,34 @@ fn a_registry_that_went_back_takes_no_earlier_proposal_to_restore() {
     assert!(is_refused(&mut world, &later) && !admits(&world, "thief"));
 }
 
+/// The registry's own leap leaves it below the nodes' epoch, so the recovery goes on from theirs.
+#[test]
+fn nor_does_one_that_has_adopted_the_very_view_of_that_proposal() {
+    let mut world = with_app(3);
+    world.must(Action::Revoke(instance("thief")));
+    write_up_to(&mut world, 10);
+    let old = disks(&world);
+    while world.view().epoch < kedge_core::branches::LEAPS.end {
+        let (same, version) = (disks(&world), world.written + 10);
+        restart_from(&mut world, same);
+        write_up_to(&mut world, version);
+    }
+    let proposal = world.draft(Action::Restore(instance("thief")));
+    world.must(Action::Withdraw(proposal.hash()));
+    world.run(1000);
+    let epoch = world.view().epoch;
+
+    restart_from(&mut world, old);
+    world.script(0..3, |it| it.opens = false);
+    let recovery = world.recovery(|_| {});
+    assert!(world.view().epoch < epoch);
+    stays_pending(&mut world, &recovery, "data");
+    assert!(world.view().epoch > epoch);
+    let answer = world.submit(&world.keys.endorse(proposal), 2);
+    assert!(matches!(answer, Answer::Refused(_)), "{answer:?}");
+    assert!(!admits(&world, "thief"));
+}
+
 #[test]
 fn a_withdrawal_begins_an_epoch_so_that_nodes_would_miss_it() {
     let mut world = with_app(3);

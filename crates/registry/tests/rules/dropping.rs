@@ -74,7 +74,8 @@ pub fn remove_as(world: &mut World, issuer: &Endorsed<Issuer>, nodes: Range<usiz
     let answers = [(); 4].map(|()| world.call_as(session.clone(), call.clone()));
     match &answers[3] {
         Answer::Done { .. } => String::new(),
-        Answer::Refused(why) | Answer::Pending(why) => why.clone(),
+        Answer::Refused(why) => why.to_string(),
+        Answer::Pending(why) => why.to_string(),
         other => panic!("{other:?}"),
     }
 }

@@ -186,6 +186,25 @@ fn a_history_does_not_win_by_having_revoked_the_others_nodes() {
 }
 
 #[test]
+fn nor_if_the_others_view_has_been_adopted_before_it_is_heard() {
+    let revoke = |it: &mut World| it.must(Action::Revoke(Revocation::Node(it.nodes[0].id())));
+    let mut world = parted_by(revoke, 20);
+    world.stop_nodes(1..3);
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    world.script([0], |it| it.opens = false);
+    let order = world.recovery(|it| (it.accept_empty, it.accept_loss) = (true, true));
+    world.submit(&order, 25);
+    assert!(world.view().secret.is_anchored());
+    world.reboot(2);
+    world.submit(&order, 3);
+    world.script([0], |it| it.opens = true);
+    let answer = world.submit(&order, 40);
+    let asks = matches!(&answer, Answer::Pending(why) if why.contains("--keep NODE"));
+    assert!(asks, "{answer:?}");
+    assert!(world.view().policy.banned_platforms.is_empty());
+}
+
+#[test]
 fn a_recovery_waits_for_the_node_that_it_is_to_keep() {
     let (mut world, _) = forked(20, 30);
     let silent = Some(world.nodes[2].id());
@@ -451,26 +470,45 @@ fn heirs_revoke_and_take_office_on_an_empty_registry_that_has_forgotten_the_rais
 
 #[test]
 fn heirs_whom_no_server_knew_keep_what_their_predecessors_revoked_meanwhile() {
-    for mut world in crate::trust::at_each_format() {
-        world.must(create(&["pay"]));
-        write_up_to(&mut world, 10);
-        let (old, former) = (snapshot(&world), world.keys.admins.clone());
-        replace_admins(&mut world);
-        let heirs = (world.keys.admins.clone(), world.keys.successions.clone());
-        (world.keys.admins, world.keys.successions) = (former, Vec::new());
-        go_back(&mut world, &old, 0..3);
-        write_up_to(&mut world, 10);
-        let later = snapshot(&world);
-        go_back(&mut world, &later, 0..0);
-        world.must(Action::Revoke(instance("thief")));
-        (world.keys.admins, world.keys.successions) = heirs;
-        let order = world.recovery(|_| {});
-        world.submit(&order, 3);
-        (0..3).for_each(|node| drop(world.reboot(node)));
-        await_done(&mut world, &order);
-        assert_eq!(world.view().policy.successions, world.keys.successions);
-        assert!(!admits(&world, "thief") && admits(&world, "web"));
+    for world in crate::trust::at_each_format() {
+        forgotten_heirs_recover(world, |_| {});
     }
+}
+
+/// From then on they look like admins whose set was only signed.
+#[test]
+#[should_panic(expected = "they are taken for no admins")]
+fn known_issue_forgotten_heirs_of_format_6_do_not_outlast_a_raise() {
+    let world = World::at_format(5, Format::V6).with_members(3);
+    forgotten_heirs_recover(world, |world| {
+        world.must(Action::RaiseFormat(Format::V7));
+        write_up_to(world, 10);
+    });
+}
+
+/// Their predecessors do that `meanwhile`, on disks from before the heirs.
+fn forgotten_heirs_recover(mut world: World, meanwhile: fn(&mut World)) {
+    world.must(create(&["pay"]));
+    write_up_to(&mut world, 10);
+    let (old, former) = (snapshot(&world), world.keys.admins.clone());
+    replace_admins(&mut world);
+    let heirs = (world.keys.admins.clone(), world.keys.successions.clone());
+    (world.keys.admins, world.keys.successions) = (former, Vec::new());
+    go_back(&mut world, &old, 0..3);
+    write_up_to(&mut world, 10);
+    meanwhile(&mut world);
+    let later = snapshot(&world);
+    go_back(&mut world, &later, 0..0);
+    world.must(Action::Revoke(instance("thief")));
+    (world.keys.admins, world.keys.successions) = heirs;
+    let is_heard = matches!(world.call(Call::Status), Answer::Status(_));
+    assert!(is_heard, "they are taken for no admins");
+    let order = world.recovery(|_| {});
+    world.submit(&order, 3);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    await_done(&mut world, &order);
+    assert_eq!(world.view().policy.successions, world.keys.successions);
+    assert!(!admits(&world, "thief") && admits(&world, "web"));
 }
 
 #[test]

@@ -154,8 +154,7 @@ fn nodes_that_all_have_damaged_records_get_one_chance_to_pool_them() {
     }
     let order = world.recovery(|_| {});
     stays_pending(&mut world, &order, "--accept-loss");
-    let order = world.recovery(|it| it.accept_loss = true);
-    await_done(&mut world, &order);
+    assert!(accept_named_loss(&mut world).is_damaged);
     assert_eq!(world.stamp().head, head.head());
     let order = world.recovery(|it| it.accept_loss = true);
     stays_pending(&mut world, &order, "set aside");

@@ -42,5 +42,6 @@ mod terms;
 mod time;
 mod trust;
 mod vault;
+mod witnessed;
 mod witnesses;
 mod world;

@@ -39,7 +39,7 @@ pub fn propose(world: &mut World, action: Action) -> Endorsed<Order> {
 pub fn refusal(world: &mut World, order: &Endorsed<Order>) -> Option<String> {
     match world.submit(order, 5) {
         Answer::Done { .. } => None,
-        Answer::Refused(why) => Some(why),
+        Answer::Refused(why) => Some(why.into()),
         other => panic!("{other:?}"),
     }
 }

@@ -1,6 +1,6 @@
 use kedge_core::{
-    branches::LEAPS, genesis::Genesis, log::Header, session::TermEnd, status::Refusal,
-    trust::Endorsed, view::SecretState,
+    genesis::Genesis, log::Header, session::TermEnd, status::Refusal, trust::Endorsed,
+    view::SecretState,
 };
 use kedge_registry::admin::*;
 
@@ -319,10 +319,11 @@ pub fn at_rest() -> (World, Header) {
     (world, head)
 }
 
-/// As after a rollback to `base`: the node has stored the first block of another branch, which has landed near by.
+/// As after a rollback to `base`: the node has stored the first block of another branch, which has landed as near as
+/// is still told from a failover.
 fn follow_false_term(world: &mut World, node: usize, base: &Header) -> Header {
     let (term, height) = (base.term, base.height);
-    let tip = block(term + LEAPS.start / 4, height + 1);
+    let tip = block(term + 1024, height + 1);
     world.nodes[node].tip = Some(tip.clone());
     world.nodes[node].term_ends = vec![TermEnd { term, height }];
     tip

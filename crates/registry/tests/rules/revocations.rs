@@ -211,7 +211,9 @@ fn a_revocation_is_not_done_while_the_sequencer_judges_by_an_older_view() {
         let order = world.draft(Action::Revoke(instance("a")));
         let order = world.keys.endorse(order);
         let answer = world.submit(&order, 2);
-        assert!(matches!(answer, Answer::Pending(why) if why == NOT_TAKEN_UP));
+        assert!(
+            matches!(answer, Answer::Pending(why) if why.obstacle() == Some(Obstacle::NotTakenUp))
+        );
         assert_eq!(world.stamp().term, term);
         let answer = match insists {
             true => world.call(Call::Insist(Box::new(order))),

@@ -40,8 +40,11 @@ fn a_power_cut_ends_once_every_member_has_answered_even_with_an_empty_disk() {
     for format in [Format::OLDEST, Format::NEWEST] {
         let mut world = World::at_format(5, format).with_members(3);
         power_cut(&mut world, 2);
-        waits_for(&mut world, 2);
-        assert!(Format::needed_by(&world.ask_status()) <= format);
+        let node = waits_for(&mut world, 2);
+        let mut status = world.ask_status();
+        assert!(Format::needed_by(&status) <= format);
+        status.blocked = Some("advice that names nobody".into());
+        assert_eq!(status.awaited() == [node], format >= Format::V7);
         world.nodes[2].view = None;
         world.reboot(2);
         world.await_anchors(3000);
@@ -57,6 +60,18 @@ fn replicas_restart_by_themselves_while_most_members_run_on() {
         restart_replicas(&mut world);
         world.await_anchors(3000);
     }
+}
+
+/// The two are a majority of the minimum, and could have gone on alone. Release 0.6.0 did not wait.
+#[test]
+#[should_panic(expected = "it waits for the two")]
+fn known_issue_replicas_that_restart_wait_for_two_dead_members_of_five() {
+    let mut world = World::serving(5);
+    world.must(Action::DropSilentAbove(3));
+    world.stop_nodes(3..5);
+    restart_replicas(&mut world);
+    world.run(3000);
+    assert!(world.status().awaited().is_empty(), "it waits for the two");
 }
 
 #[test]
@@ -377,8 +392,45 @@ fn tell_of_tail(world: &mut World, node: usize, tail_version: Option<u64>) {
         is_unchecked: false,
         was_paused: false,
         tail_version,
+        remembered: None,
     };
     world.send(node, ToRegistry::Links(links));
+}
+
+#[test]
+fn a_head_counts_as_remembered_only_once_most_members_name_it() {
+    for holders in 1..=3 {
+        let mut world = World::serving(3);
+        write_up_to(&mut world, 10);
+        world.script(0..3, |it| it.anchors = false);
+        world.run(200);
+        let head = world.stamp().head;
+        let mut other = head;
+        other.height -= 1;
+        for node in (0..3).cycle().take(6) {
+            let links = Links {
+                id: u64::MAX,
+                epoch: world.view().epoch,
+                answered: world.view().slots.keys().copied().collect(),
+                is_unchecked: false,
+                was_paused: false,
+                tail_version: None,
+                remembered: Some(if node < holders { head } else { other }),
+            };
+            world.send(node, ToRegistry::Links(links));
+            world.run(100);
+        }
+        let last = world.nodes[0]
+            .boot
+            .heard
+            .iter()
+            .rev()
+            .find_map(|it| match it {
+                ToNode::Reach(it) if it.id == u64::MAX => Some(it.remembered),
+                _ => None,
+            });
+        assert_eq!(last, Some((holders > 1).then_some(head)));
+    }
 }
 
 #[test]
@@ -492,7 +544,7 @@ fn a_member_whose_store_fails_to_open_is_waited_for_unless_its_log_has_nothing_m
     }
 }
 
-/// See docs/known-issues.md.
+/// See docs/reference/known-issues.md.
 #[test]
 #[should_panic(expected = "it waits for the admins")]
 fn known_issue_a_restart_waits_for_a_member_that_stays_off() {
@@ -519,7 +571,7 @@ fn recovers_after_abandoning_the_removal_of(nodes: &[usize]) -> bool {
     })
 }
 
-/// See docs/known-issues.md.
+/// See docs/reference/known-issues.md.
 #[test]
 #[should_panic(expected = "it needs --accept-loss")]
 fn known_issue_an_abandoned_removal_holds_up_a_plain_recovery() {
@@ -546,7 +598,7 @@ fn a_tail_that_is_not_anchored_is_offered_to_another_member_from_format_7() {
     }
 }
 
-/// See docs/known-issues.md.
+/// See docs/reference/known-issues.md.
 #[test]
 #[should_panic(expected = "reads wait for an anchor")]
 fn known_issue_full_disks_and_an_absent_member_stop_reads() {

@@ -567,7 +567,7 @@ fn a_replica_whose_clock_stands_knows_a_late_vote_by_the_others_clocks() {
     ask_a_slow_follower_beside_a_jam(0);
 }
 
-/// A known issue: see docs/time.md. To that replica, the one right clock is one that races.
+/// A known issue: see docs/internals/time.md. To that replica, the one right clock is one that races.
 #[test]
 #[should_panic(expected = "its time is old")]
 fn known_issue_a_replica_whose_clock_crawls_is_slow_to_know_a_late_vote() {
@@ -628,7 +628,7 @@ fn time_catches_up_after_the_replicas_machines_were_suspended() {
     }
 }
 
-/// A known issue: see docs/time.md. To the replicas this is a step of their wall clocks, which they must ignore.
+/// A known issue: see docs/internals/time.md. To the replicas this is a step of their wall clocks, which they must ignore.
 #[test]
 #[should_panic(expected = "what has ended is served")]
 fn known_issue_a_stop_that_no_kernel_notices_leaves_time_behind() {
@@ -639,7 +639,7 @@ fn known_issue_a_stop_that_no_kernel_notices_leaves_time_behind() {
     assert!(latest_ms >= back_ms, "what has ended is served");
 }
 
-/// A known issue: see docs/time.md. Two clocks can't show which of them is wrong.
+/// A known issue: see docs/internals/time.md. Two clocks can't show which of them is wrong.
 #[test]
 #[should_panic(expected = "the time is in doubt")]
 fn known_issue_a_restart_beside_a_stopped_replica_forgets_which_clock_was_outvoted() {
@@ -691,7 +691,7 @@ fn a_far_clock_is_outvoted_across_a_slow_link() {
     restart_beside_a_slow_link(-MONTH);
 }
 
-/// A known issue: see docs/time.md. No server can tell this from a true outage.
+/// A known issue: see docs/internals/time.md. No server can tell this from a true outage.
 #[test]
 #[should_panic(expected = "live secrets are hidden")]
 fn known_issue_a_restart_with_most_clocks_ahead_takes_time_along() {

@@ -32,7 +32,7 @@ pub fn alone(world: &mut World, admin: usize, action: Action) -> Option<String> 
 pub fn refusal(world: &mut World, order: &Endorsed<Order>) -> Option<String> {
     match world.submit(order, 9) {
         Answer::Done { .. } | Answer::MayCertify(..) => None,
-        Answer::Refused(why) => Some(why),
+        Answer::Refused(why) => Some(why.into()),
         other => panic!("{other:?}"),
     }
 }
@@ -609,7 +609,7 @@ fn admins_whose_set_was_signed_and_never_carried_out_neither_revoke_nor_audit() 
             world.call(Call::Audit(Vec::new())),
             world.call(Call::Actions),
         ] {
-            let is_right = |why: &str| [NOT_IN_OFFICE, NO_ADMIN].contains(&why);
+            let is_right = |why: &str| why == NOT_IN_OFFICE || why == Denial::NoAdmin.to_string();
             assert!(matches!(answer, Answer::Refused(why) if is_right(&why)));
         }
         assert!(world.view().policy.banned_platforms.is_empty());

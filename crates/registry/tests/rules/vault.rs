@@ -5,13 +5,12 @@ use std::{collections::BTreeSet, sync::Arc};
 use kedge_core::{
     ended::Ending,
     format::Format,
-    ids::{AppId, IncarnationId},
+    ids::AppId,
     login::{Petition, Ruling},
     mounts::Mounts,
     policy::VaultTerms,
     session::{ToNode, ToRegistry},
     view::View,
-    witnesses::Witness,
 };
 use kedge_registry::admin::{Action, CHANGED_SINCE};
 
@@ -68,16 +67,7 @@ fn many_ended_tokens_make_few_epochs_and_leave_the_view_when_they_expire() {
 fn witnessed() -> (World, Ending) {
     let mut world = World::at_format(3, Format::NEWEST).with_members(3);
     world.must(open(900));
-    let ids = [1, 2, 3].map(|it| IncarnationId([it; 32]));
-    let new = |id| (id, kedge_witness::Witness::new(Default::default()));
-    world.witnesses = ids.map(new).into();
-    let address = || "host:1".into();
-    let members = ids.map(|id| Witness {
-        id,
-        address: address(),
-    });
-    world.must(Action::SetWitnesses(members.into()));
-    world.run(1000);
+    world.name_witnesses();
     let token = Ending {
         series: world.view().token_series().unwrap(),
         minute: world.status().stamp.time_ms / 60_000 + 15,

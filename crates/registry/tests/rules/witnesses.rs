@@ -24,7 +24,7 @@ fn with_a_revoked_node() -> (World, std::sync::Arc<kedge_core::view::View>) {
     (world, before)
 }
 
-/// docs/custody.md: every former replica, and every admin from before format 3, has the first root.
+/// docs/operate/custody.md: every former replica, and every admin from before format 3, has the first root.
 #[test]
 fn a_revoked_node_with_the_first_root_cannot_give_a_recovery_its_view() {
     use kedge_core::{

@@ -4,12 +4,11 @@ use std::{
     io,
     sync::{Arc, mpsc},
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use kedge_core::{
     error::{Code, Error},
-    limits::DEADLINE,
     login::Ruling,
     session::ToNode,
     wire,
@@ -24,6 +23,8 @@ use crate::process;
 
 /// About a second's work for one thread.
 const QUEUE: usize = 4096;
+/// Its node waits for 2 s in all, so a later ruling would probably reach nobody.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const MAX_THREADS: usize = 4;
 const NICENESS: i32 = 10;
 
@@ -61,9 +62,8 @@ impl Workers {
                     let (notary, hearings, pass_on) = &*shared;
                     let next = || hearings.lock().recv().ok();
                     while let Some((arrived, hearing)) = next() {
-                        // Its client has gone.
-                        if arrived.elapsed() > DEADLINE {
-                            counts.shed.inc();
+                        if arrived.elapsed() > LONGEST_WAIT {
+                            shed(&network, &counts, &hearing);
                             continue;
                         }
                         let facts = Facts {
@@ -94,12 +94,7 @@ impl Workers {
         if let Err(mpsc::TrySendError::Full((_, hearing))) =
             self.queue.try_send((Instant::now(), hearing))
         {
-            self.counts.shed.inc();
-            let busy = Error::new(
-                Code::Overloaded,
-                "the registry has too many logins; try again",
-            );
-            answer(&self.network, &hearing, Ruling::Unheard(busy));
+            shed(&self.network, &self.counts, &hearing);
         }
     }
 }
@@ -126,6 +121,15 @@ impl Counts {
             metrics.register(name, help, counter.clone());
         }
     }
+}
+
+fn shed(network: &Network, counts: &Counts, hearing: &Hearing) {
+    counts.shed.inc();
+    let busy = Error::new(
+        Code::Overloaded,
+        "the registry has too many logins; try again",
+    );
+    answer(network, hearing, Ruling::Unheard(busy));
 }
 
 fn answer(network: &Network, hearing: &Hearing, ruling: Ruling) {

@@ -44,7 +44,7 @@ pub fn findings(status: &Status) -> Vec<Finding> {
     {
         note(
             "the registry's root has been replaced, and client certificates from before still count",
-            "see \"Replace the root\" in docs/custody.md, which ends with `kedge root retire`",
+            "see \"Replace the root\" in docs/operate/custody.md, which ends with `kedge root retire`",
         );
     }
     let newest = policy.generations.newest();

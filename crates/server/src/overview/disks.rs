@@ -73,7 +73,7 @@ fn lost_app(status: &Status) -> Option<Finding> {
             "{}: it lacks records of app {name}, and so do most members; that app's reads and writes fail, and backups leave it out",
             some_of(&nodes)
         ),
-        "bring back a node whose disk has them. If none has, restore a new backup as a new cluster, and there that app from an earlier one; or, if every app can lose its later writes, go back to a state that a node has set aside, in a folder without `+damaged` in its name: see docs/storage.md#lost-records",
+        "bring back a node whose disk has them. If none has, restore a new backup as a new cluster, and there that app from an earlier one; or, if every app can lose its later writes, go back to a state that a node has set aside, in a folder without `+damaged` in its name: see docs/internals/storage.md#lost-records",
     ))
 }
 

@@ -7,7 +7,7 @@ use kedge_core::{
     status::{Refusal, Report},
     view::SlotState,
 };
-use kedge_registry::admin::{Removal, ReplicaStatus, Status};
+use kedge_registry::admin::{NodeStatus, Removal, ReplicaStatus, Status};
 
 use super::{
     finding::{Finding, Health, count, finding, some_of},
@@ -19,7 +19,7 @@ const STALLED_MS: u64 = 3_000;
 /// Reports are up to half a second old, so a busy cluster's heights differ by less than this.
 const LAGGING_BLOCKS: u64 = 2_000;
 
-const KEEP_THE_STRANGER: &str = "keep its disk until the cluster serves again; to go back to that history, see docs/recovery.md";
+const KEEP_THE_STRANGER: &str = "keep its disk, which may have what the members lack; to go back to that history, or to use the machine and keep its folder, see docs/operate/recovery.md";
 
 /// The worst first. Those of [`Health::Safe`] are only notes.
 pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
@@ -110,7 +110,11 @@ fn rest_lack_values(removal: &Removal, status: &Status) -> bool {
 fn of_registry(status: &Status) -> Vec<Finding> {
     let mut findings = Vec::new();
     if let Some(obstacle) = &status.recovery {
-        findings.push(finding(Health::Down, "a recovery is under way", obstacle));
+        findings.push(finding(
+            Health::Down,
+            "a recovery is under way",
+            obstacle.clone(),
+        ));
     }
     if !status.confirmed {
         let usual = "start the replicas that are down, or mend the network between them";
@@ -285,8 +289,8 @@ fn of_lost_state(status: &Status, nodes: &[Node]) -> Option<Finding> {
         return Some(finding(
             Health::Down,
             "no running key node has the master secret",
-            "bring back a node with its disk, or a state that one has set aside (see docs/recovery.md); \
-             if none is left, restore a backup as a new cluster (see docs/backup.md)",
+            "bring back a node with its disk, or a state that one has set aside (see docs/operate/recovery.md); \
+             if none is left, restore a backup as a new cluster (see docs/operate/backup.md)",
         ));
     }
     let is_member = |node: &_| {
@@ -385,17 +389,26 @@ fn do_only_leavers_run(status: &Status) -> bool {
     running.clone().next().is_some() && running.all(|it| it.is_removed())
 }
 
-/// By a node's own report. One that has yet to report may turn out to be empty.
-fn shows_the_data(height: Option<u64>, remedy: Option<&str>) -> bool {
-    let lacking = [Refusal::Stranger, Refusal::AwaitingSecret];
-    height.is_some() && !lacking.iter().any(|it| remedy == Some(it.remedy()))
+/// By a node's own report. One that has yet to report, or to catch up, may turn out to be empty.
+fn shows_the_data(height: Option<u64>, refusal: Option<&Refusal>) -> bool {
+    use Refusal::{AwaitingSecret, CatchingUp, DataMissing};
+    let lacks_it =
+        |it: &Refusal| it.is_stranger() || matches!(it, AwaitingSecret | CatchingUp | DataMissing);
+    height.is_some() && !refusal.is_some_and(lacks_it)
 }
 
 fn of_nodes(status: &Status, nodes: &[Node]) -> Vec<Finding> {
     let mut by_cause = BTreeMap::<_, Vec<&Node>>::new();
+    let has_all_data = |node: &NodeStatus| {
+        node.report.as_ref().is_some_and(|it| {
+            // † A stranger may have the last copy of what the members have gone on without.
+            let lacks_some = has_lost_values(node) || it.lost.is_some();
+            node.live && !lacks_some && shows_the_data(it.height, it.refusal.as_ref())
+        })
+    };
     let may_need_strangers = status.recovery.is_some()
         || of_lost_state(status, nodes).is_some()
-        || !nodes.iter().any(|it| shows_the_data(it.height, it.remedy));
+        || !status.nodes.iter().any(has_all_data);
     for node in nodes {
         let behind = node
             .height
@@ -510,8 +523,9 @@ mod tests {
 
     #[test]
     fn only_a_whole_node_with_the_secret_makes_a_strangers_disk_spare() {
-        let shows = |height, why: Refusal| shows_the_data(height, Some(why.remedy()));
+        let shows = |height, why| shows_the_data(height, Some(&why));
         assert!(shows_the_data(Some(9), None) && shows(Some(9), Refusal::NoMajority));
+        assert!(!shows(Some(0), Refusal::CatchingUp) && !shows(Some(3), Refusal::DataMissing));
         assert!(!shows(None, Refusal::Registering));
         assert!(!shows(Some(0), Refusal::AwaitingSecret) && !shows(Some(9), Refusal::Stranger));
     }

@@ -22,7 +22,6 @@ pub fn findings(format: Format) -> Option<Finding> {
         }
         false => "once every server is upgraded for good, run `kedge format raise`",
     };
-    let problem =
-        "until the format is raised, the cluster lacks the protections that docs/formats.md lists";
+    let problem = "until the format is raised, the cluster lacks the protections that docs/reference/formats.md lists";
     (format < Format::NEWEST).then(|| finding(Health::Safe, problem, remedy))
 }

@@ -255,7 +255,7 @@ impl Driver {
                         .map(|it| it.clients.obey(order, *secret));
                     reply.answer = match issued {
                         Some(Ok(pem)) => admin::Answer::Certificate(pem),
-                        Some(Err(error)) => admin::Answer::Refused(format!("{error:#}")),
+                        Some(Err(error)) => admin::Answer::Refused(format!("{error:#}").into()),
                         None => admin::Answer::Pending(LACKS_ROOT.into()),
                     };
                 }

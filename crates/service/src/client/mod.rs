@@ -232,6 +232,7 @@ impl Client {
             "remedy": refusal.as_ref().map(Refusal::remedy),
             "epoch": view.as_ref().map_or(0, |view| view.epoch),
             "height": gate.counters.applied_height.load(Relaxed),
+            "has_witnesses": view.as_ref().map(|view| !view.policy.custody.witnesses.is_empty()),
             "secret_hash": view.and_then(|view| view.secret.hash()),
         }))
     }

@@ -190,7 +190,7 @@ fn blocks_that_free_nothing_never_use_up_a_filled_disks_ballast() {
     free_nothing(false);
 }
 
-/// A known issue: see docs/known-issues.md.
+/// A known issue: see docs/reference/known-issues.md.
 #[test]
 #[should_panic(expected = "the ballast is used up")]
 fn known_issue_a_filler_that_is_quicker_than_the_ballast_uses_it_up() {
@@ -311,7 +311,7 @@ fn new_blocks_leave_a_copy_the_room_to_end_however_long_no_peer_answers() {
     }
 }
 
-/// A known issue: see docs/known-issues.md. No file may go until the log is durable.
+/// A known issue: see docs/reference/known-issues.md. No file may go until the log is durable.
 #[test]
 #[should_panic(expected = "it stays full")]
 fn known_issue_a_copy_that_has_filled_its_disk_makes_no_room() {
@@ -504,7 +504,7 @@ fn deletes_give_room_back_on_a_disk_that_something_else_keeps_full() {
     node.assert_holds(&truth);
 }
 
-/// A known issue: see docs/known-issues.md. The node has missed an overwrite of every tenth value.
+/// A known issue: see docs/reference/known-issues.md. The node has missed an overwrite of every tenth value.
 #[test]
 #[should_panic(expected = "the copy never ends")]
 fn known_issue_one_filled_disk_uses_up_its_ballast_in_a_copy() {

@@ -1,4 +1,4 @@
-//! A plain client's choice of node, by the recipe in `docs/api.md`, whose steps the comments number.
+//! A plain client's choice of node, by the recipe in `docs/reference/api.md`, whose steps the comments number.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};

@@ -15,6 +15,8 @@ use crate::scene::*;
 const LIMIT: Duration = Duration::from_secs(10);
 /// How long clients go on asking after the limit.
 const OVERTIME: Duration = Duration::from_secs(2);
+/// How many large values each client writes after a revocation.
+const LATER_WRITES: usize = 4;
 
 #[test]
 fn a_frozen_node_behind_a_frozen_relay_is_revoked() -> Result<()> {
@@ -102,11 +104,12 @@ fn a_frozen_joiner_is_revoked_in_mid_copy() -> Result<()> {
     let asker = scene.plain(joiner)?;
     later_writes_miss(&mut scene, joiner)?;
     assert_eq!(last_answer(revoked_at, || asker.derive("db", "")), None);
+    writes_past_the_limit_miss(&mut scene, joiner)?;
     scene.cluster[joiner].kill();
     let store = crate::scene::store_of(&scene.cluster, joiner)?;
     assert!(!store.is_whole(), "it has finished its copy");
     drop(store);
-    assert!(!is_on_disk(&scene.cluster, joiner, "later0")?);
+    assert_has_no_later_write(&scene.cluster, joiner)?;
     scene.finish().map(drop)
 }
 
@@ -265,6 +268,7 @@ fn shun(
         anyhow::Ok(())
     })?;
 
+    writes_past_the_limit_miss(scene, victim)?;
     let _either_way = stranded.join().unwrap();
 
     // Every retry that the relays had put off now comes due, under the old view.
@@ -282,7 +286,7 @@ fn shun(
     scene.cluster[victim].ready()?;
     scene.cluster[victim].kill();
     assert!(is_on_disk(&scene.cluster, victim, "rotated")?);
-    assert!(!is_on_disk(&scene.cluster, victim, "later0")?);
+    assert_has_no_later_write(&scene.cluster, victim)?;
     scene.cluster[victim].shim().mend_clocks()?;
     scene.cluster.mend_network()
 }
@@ -294,8 +298,34 @@ fn freeze_and_cut_off(cluster: &mut Cluster, nodes: &[Id]) -> Result<Harmed> {
     cluster.cut(nodes, &cluster.replicas())
 }
 
-/// Writes large values through both kinds of client, and counts what all servers send to the victim meanwhile.
+/// From the revocation on, nothing reaches the victim from a plain client, or under a new lease.
 fn later_writes_miss(scene: &mut Scene, victim: Id) -> Result<()> {
+    // The scene's own library may hold an older lease, which names the victim until it ends.
+    let library = scene.cluster.library(&scene.app)?;
+    expect(&library, "rotated", Some("new"))?;
+    assert_misses(scene, victim, |scene| {
+        let sequencer = wait::for_ok("another node sequences", || {
+            let sequencer = scene.cluster.sequencer()?;
+            scene.cluster.serves(sequencer).map(|()| sequencer)
+        })?;
+        put_big(&scene.plain(sequencer)?, "later", LATER_WRITES)?;
+        put_big(&library, "later", LATER_WRITES)
+    })
+}
+
+/// Nor, once the limit has passed, from a library that knew the victim.
+fn writes_past_the_limit_miss(scene: &mut Scene, victim: Id) -> Result<()> {
+    assert_misses(scene, victim, |scene| {
+        put_big(&scene.library, "later", LATER_WRITES)
+    })
+}
+
+/// Counts what all servers send to the victim during these writes of large values.
+fn assert_misses(
+    scene: &mut Scene,
+    victim: Id,
+    write: impl FnOnce(&Scene) -> Result<()>,
+) -> Result<()> {
     let sent = |cluster: &mut Cluster| -> Result<u64> {
         let (flows, servers) = (cluster.flows()?, cluster.ips(&cluster.servers()));
         let to_victim = |from| flows.get(&(from, cluster[victim].ip));
@@ -307,14 +337,16 @@ fn later_writes_miss(scene: &mut Scene, victim: Id) -> Result<()> {
     };
     let before = sent(&mut scene.cluster)?;
     assert!(before > 0, "the hosts count nothing");
-    let sequencer = wait::for_ok("another node sequences", || {
-        let sequencer = scene.cluster.sequencer()?;
-        scene.cluster.serves(sequencer).map(|()| sequencer)
-    })?;
-    put_big(&scene.plain(sequencer)?, "later", 4)?;
-    put_big(&scene.library, "later", 4)?;
+    write(scene)?;
     let bytes = sent(&mut scene.cluster)? - before;
     assert!(bytes < BIG_VALUE_BYTES as u64, "it was sent {bytes} bytes");
+    Ok(())
+}
+
+fn assert_has_no_later_write(cluster: &Cluster, victim: Id) -> Result<()> {
+    for name in (0..LATER_WRITES).map(|n| format!("later{n}")) {
+        assert!(!is_on_disk(cluster, victim, &name)?, "it has {name}");
+    }
     Ok(())
 }
 

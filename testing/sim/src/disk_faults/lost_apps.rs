@@ -18,7 +18,7 @@ fn lose_a_record(nodes: usize) -> Checked<(World, Vec<(MachineId, MemDisk)>)> {
     let moments = |seed| (4..12).rev().map(move |it| (seed, it));
     for (seed, twentieths) in (0..4).flat_map(moments) {
         let mut world = put_junk(cluster(nodes, seed)?, twentieths * SECOND / 20)?;
-        // If no node has applied it, all apps stop: see docs/known-issues.md.
+        // If no node has applied it, all apps stop: see docs/reference/known-issues.md.
         let history = &world.oracle.history;
         if history.newest_version(app(0).id(), "junk") == 0 {
             continue;

@@ -12,8 +12,8 @@ const AT_ONCE: Duration = Duration::from_millis(500);
 
 impl Fleet {
     /// The registry goes with them. 99% must be on time again from `recovery` seconds after their restart.
-    /// Returns the share that is.
-    pub(super) async fn lose_two_regions(&mut self, seconds: usize, recovery: usize) -> f64 {
+    /// Returns the share that is, and the handshakes that each client has made by then.
+    pub(super) async fn lose_two_regions(&mut self, seconds: usize, recovery: usize) -> (f64, f64) {
         let lost = Vec::from_iter((0..self.nodes.len()).filter(|number| number % 3 != 2));
         let calm = self.run(4, USUAL).await;
         (lost.iter()).for_each(|&number| self.nodes[number].is_dead.store(true, Relaxed));
@@ -40,7 +40,7 @@ impl Fleet {
             handshakes < 1.2 * 4.0 * 2.0 / 3.0,
             "{handshakes} handshakes each"
         );
-        after
+        (after, handshakes)
     }
 
     /// From now.
@@ -88,7 +88,18 @@ impl Fleet {
 async fn two_regions_come_back_in_two_seconds_for_one_handshake_a_lost_node() {
     let mut fleet = Fleet::on_machines(Udp::Open, true).await;
     fleet.clients.truncate(CLIENTS / 2);
-    fleet.lose_two_regions(20, 2).await;
+    let (_, handshakes) = fleet.lose_two_regions(20, 2).await;
+    assert!(handshakes < 4.0 * 2.0 / 3.0, "{handshakes} handshakes each");
+}
+
+/// That was the bound while a crowd's client kept three sessions.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a fourth session costs")]
+async fn known_issue_two_regions_come_back_for_more_handshakes_than_with_three_sessions() {
+    let mut fleet = Fleet::on_machines(Udp::Open, true).await;
+    fleet.clients.truncate(CLIENTS / 2);
+    let (_, handshakes) = fleet.lose_two_regions(20, 2).await;
+    assert!(handshakes < 2.4, "a fourth session costs: {handshakes}");
 }
 
 #[test]
@@ -98,7 +109,7 @@ fn no_straggler_stays_late_after_two_regions_return() {
         let mut fleet = Fleet::settled_from(Udp::Open, seed).await;
         fleet.charge_for_packets(true);
         fleet.clients.truncate(CLIENTS / 2);
-        fleet.lose_two_regions(20, 3).await
+        fleet.lose_two_regions(20, 3).await.0
     }
     for seed in 1..=10 {
         let after = on_time(seed);

@@ -9,7 +9,10 @@ use std::{
 use kedge_client::{Client, Config};
 use kedge_core::timing::{DERIVE_ON_TIME, OTHER_ON_TIME};
 use rand::RngExt;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until},
+};
 
 use super::{
     Fleet, Udp,
@@ -154,6 +157,32 @@ async fn a_frozen_region_makes_next_to_nobody_late_although_a_refuge_has_hiccups
     regions.hiccup(6, Duration::ZERO);
     let late = regions.run(9, 1.0).await;
     assert!(sum(&late) <= 2 * BUDGET, "{late:?}");
+}
+
+/// It must first notice, and then shake hands abroad.
+#[tokio::test(start_paused = true)]
+async fn a_young_client_that_has_no_refuge_waits_only_for_its_dial() {
+    let mut regions = Regions::settled().await;
+    (0..60).for_each(|_| regions.add_client());
+    let (young, mut waits) = (&regions.fleet.clients[CLIENTS..], JoinSet::new());
+    let mut ask = || {
+        for client in young {
+            let client = client.clone();
+            waits.spawn(async move {
+                let asked = Instant::now();
+                client.derive("path", "", 32).await.unwrap();
+                asked.elapsed()
+            });
+        }
+    };
+    ask();
+    sleep(SECOND * 2 / 5).await;
+    regions.freeze(1, 100 * SECOND);
+    ask();
+    sleep(DERIVE_ON_TIME + SECOND / 200).await;
+    ask();
+    let longest = waits.join_all().await.into_iter().max().unwrap();
+    assert!(longest < SECOND / 2, "{longest:?}");
 }
 
 #[tokio::test(start_paused = true)]

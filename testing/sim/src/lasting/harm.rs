@@ -155,7 +155,7 @@ impl Harms {
         world.run_for(STEP)
     }
 
-    fn cut(&mut self, world: &mut World, at: MachineId, from: &[MachineId], to: &[MachineId]) {
+    pub fn cut(&mut self, world: &mut World, at: MachineId, from: &[MachineId], to: &[MachineId]) {
         tracing::info!("it hears none of {from:?}, and reaches none of {to:?}");
         for (from, to) in [(from.to_vec(), vec![at]), (vec![at], to.to_vec())] {
             let cut = Cut {

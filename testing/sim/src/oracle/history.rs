@@ -37,6 +37,7 @@ pub(super) fn marks_in(bytes: &[u8]) -> impl Iterator<Item = usize> {
 /// Its number, and its value or `None` for a delete.
 pub(super) type Version = (u64, Option<Bytes>);
 
+#[derive(Clone)]
 pub(crate) struct History {
     /// The newest version that a client has seen.
     pub floor: u64,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kedge_core::{ids::Nonce, trust::Endorsed, wire};
 use kedge_registry::admin::{
-    Action, Answer, Call, NO_ADMIN, Order, Request, Revocation, Session, Status,
+    Action, Answer, Call, Denial, Order, Request, Revocation, Session, Status,
 };
 use rand::seq::IndexedRandom;
 
@@ -46,7 +46,7 @@ impl Stage {
         let answer = self.world.admin.answers.remove(&id);
         require!(
             Progress,
-            !(matches!(&answer, Some(Answer::Refused(why)) if why.contains(NO_ADMIN))
+            !(matches!(&answer, Some(Answer::Refused(why)) if why.denial() == Some(Denial::NoAdmin))
                 && was_obeyed
                 && self.must_obey(slot, team)),
             "an admin in office is locked out: replica {slot} takes admins {team} for none"

@@ -138,6 +138,8 @@ pub(super) struct Incident {
     pub misnamed: Vec<NodeId>,
     /// The nodes that the admin has stopped until the recovery ends.
     pub sidelined: Vec<MachineId>,
+    /// Those among them that the status had named as rivals, once for each time.
+    pub defeated: Vec<MachineId>,
 }
 
 impl Incident {

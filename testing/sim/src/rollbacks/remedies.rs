@@ -81,7 +81,7 @@ impl Stage {
         })
     }
 
-    /// By the steps in `docs/recovery.md`, if the status points to them and a node has such a folder.
+    /// By the steps in `docs/operate/recovery.md`, if the status points to them and a node has such a folder.
     fn go_back_to_a_state_set_aside(&mut self) -> Checked<bool> {
         let world = &self.world;
         let whole_folder = |machine: MachineId| {
@@ -120,8 +120,11 @@ impl Stage {
     fn go_back_to_a_stranger(&mut self) -> Checked<bool> {
         let (world, incident) = (&self.world, &mut self.office.incident);
         let running = world.running_nodes().map(|pid| &world.processes[pid]);
-        let whole =
+        let mut whole =
             Vec::from_iter(running.filter(|it| world.has_whole_state(it.machine, &it.mount.disk)));
+        if whole.iter().any(|it| world.has_all_data(it.machine)) {
+            whole.retain(|it| world.has_all_data(it.machine));
+        }
         let is_advised = incident.last_status.contains("go back to that history")
             && whole
                 .iter()
@@ -196,10 +199,9 @@ impl Stage {
             }
             self.office.incident.last_status.clone_from(&text);
             self.no_node_refuses_without_ground(&status)?;
-            if (status.confirmed && status.recovery.is_none()) || text.contains("bring one back") {
-                for machine in std::mem::take(&mut self.office.incident.sidelined) {
-                    self.start(machine);
-                }
+            let has_ended = status.confirmed && status.recovery.is_none();
+            if has_ended || text.contains("bring one back") {
+                self.start_the_sidelined(has_ended);
             }
             self.tend_nodes(&status)?;
             self.take_advice(&status, &text)?;

@@ -293,9 +293,13 @@ fn a_joiner_without_a_view_has_its_writes_kept() -> Checked {
 
 #[test]
 fn the_last_write_outlasts_a_power_loss_in_which_the_registry_goes_back_a_moment() -> Checked {
-    for (seed, letters) in (0..).zip(["bbb rrr", "bbb rro", "bbb orr", "bbb ror"].repeat(3)) {
+    for (seed, letters) in (0..).zip(["bbb rrr", "bbb rro", "bbb orr", "bbb ror"].repeat(6)) {
         let mut stage = cluster(3, seed)?;
         stage.are_writing = false;
+        // A quick disk has its mark before any answer could reach the client.
+        for node in stage.world.nodes().filter(|_| seed >= 12) {
+            stage.world.machines[node].disk_delay = SECOND / 20;
+        }
         stage.pass(SECOND)?;
         let (before, write) = (stage.mark(), stage.write()?);
         for machine in stage.world.nodes() {
@@ -404,7 +408,7 @@ fn nodes_that_have_objected_serve_again_once_the_true_disks_are_back() -> Checke
     })
 }
 
-/// A known issue: see docs/recovery.md. Nothing is lost that the other disks did not take with them.
+/// A known issue: see docs/operate/recovery.md. Nothing is lost that the other disks did not take with them.
 #[test]
 #[should_panic(expected = "an admin had to put a folder back")]
 fn known_issue_no_recovery_goes_back_by_itself_to_a_state_that_was_set_aside() {

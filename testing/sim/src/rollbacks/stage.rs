@@ -113,6 +113,9 @@ impl Stage {
             self.world.has_started(machine);
             // Nobody gives up a member that has only just been started.
             self.office.incident.awaited_since = None;
+            // It may have been ruled out only because it was off.
+            let node = self.world.machines[machine].node;
+            self.office.incident.misnamed.retain(|it| *it != node);
         }
     }
 

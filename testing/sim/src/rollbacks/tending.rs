@@ -1,4 +1,4 @@
-//! The steps on machines that `kedge status` and `docs/recovery.md` ask of an admin.
+//! The steps on machines that `kedge status` and `docs/operate/recovery.md` ask of an admin.
 
 use std::time::Duration;
 
@@ -135,7 +135,10 @@ impl Stage {
     fn tend_a_stranger(&mut self, machine: MachineId, status: &Status) -> Checked {
         let node = format!("{:.8}", self.world.machines[machine].node);
         let mut findings = self.office.incident.last_status.lines();
-        let is_advised = findings.any(|it| it.contains(&node) && it.contains("move its `data/`"));
+        let is_advised = findings.any(|it| {
+            let may_do_without = it.contains("use the machine") && self.are_values_past_help();
+            it.contains(&node) && (it.contains("move its `data/`") || may_do_without)
+        });
         let is_open = status.confirmed && status.recovery.is_none() && status.objectors.is_empty();
         // No admin moves the last data away.
         let has_company = self.world.nodes().any(|it| {
@@ -163,6 +166,13 @@ impl Stage {
             self.start(machine);
         }
         Ok(())
+    }
+
+    /// The members have gone on without some, and no history to go back to has them all.
+    fn are_values_past_help(&self) -> bool {
+        let text = &self.office.incident.last_status;
+        text.contains("only reads of what is missing fail")
+            && !self.world.nodes().any(|it| self.world.has_all_data(it))
     }
 
     /// Where the registry is in other admins' hands, those look after the cluster from now on.
@@ -199,7 +209,7 @@ impl Stage {
         self.world.forks().forgive_trespasses(|by| *by == line);
     }
 
-    /// "Rival admins" in `docs/recovery.md`: the admins of one node go on with it alone, and with empty replicas.
+    /// "Rival admins" in `docs/operate/recovery.md`: the admins of one node go on with it alone, and with empty replicas.
     pub fn settle_a_rivalry(&mut self) -> Checked {
         let (now, incident) = (self.world.now, &mut self.office.incident);
         let is_rivalled = incident.order.is_some()
@@ -232,7 +242,13 @@ impl Stage {
         nodes.shuffle(&mut self.world.rng);
         let side =
             |machine: &MachineId| Some((*machine, self.world.admins_on_sound_disk(*machine)?));
-        let Some((kept, line)) = nodes.iter().find_map(side) else {
+        // To stop the named nodes one by one would leave no data.
+        let last_disk = || {
+            let kept = self.named_rival(&nodes)?;
+            let is_last = (nodes.iter()).all(|it| self.world.has_sound_disk(*it) == (*it == kept));
+            Some((kept, self.world.last_admins_of(kept).filter(|_| is_last)?))
+        };
+        let Some((kept, line)) = nodes.iter().find_map(side).or_else(last_disk) else {
             // No node can go on alone, so those whom the status names sign.
             if let Some(team) = named.filter(|it| *it != self.office.present) {
                 self.hand_the_cluster_to(team);
@@ -241,6 +257,7 @@ impl Stage {
             return self.stop_the_named_rival(&nodes);
         };
         tracing::info!("the admins of machine {kept} go on without the others");
+        let rival = self.named_rival(&nodes).filter(|it| *it != kept);
         self.hand_the_cluster_to(self.office.team_of(&line));
         nodes.retain(|it| *it != kept);
         nodes.iter().for_each(|it| self.stop(*it));
@@ -253,19 +270,35 @@ impl Stage {
         self.world.forks().count("rivalries settled");
         let incident = &mut self.office.incident;
         incident.sidelined.extend(nodes);
+        incident.defeated.extend(rival);
         (incident.is_hasty, self.unharmed_since) = (true, None);
         self.pass(SECOND)
     }
 
-    /// No one disk is fit to go on from. So the registry's side stays, and the node that the status sets against it goes.
-    fn stop_the_named_rival(&mut self, running: &[MachineId]) -> Checked {
+    fn named_rival(&self, running: &[MachineId]) -> Option<MachineId> {
         let text = &self.office.incident.last_status;
-        let is_named = |machine: &&MachineId| {
-            let node = self.world.machines[**machine].node;
+        running.iter().copied().find(|machine| {
+            let node = self.world.machines[*machine].node;
             text.contains(&format!("node {node} has other admins"))
                 || text.contains(&format!("the registry has other admins than node {node}"))
-        };
-        if let Some(&rival) = running.iter().find(is_named) {
+        })
+    }
+
+    /// The last step of "Rival admins" moves their `data/` away. This admin does so only once one has stopped the cluster again.
+    pub fn start_the_sidelined(&mut self, has_ended: bool) {
+        for machine in std::mem::take(&mut self.office.incident.sidelined) {
+            let defeats = self.office.incident.defeated.iter();
+            if has_ended && defeats.filter(|it| **it == machine).count() > 1 {
+                self.world.forks().count("rivals' data moved away");
+                self.befall(machine, EMPTIED);
+            }
+            self.start(machine);
+        }
+    }
+
+    /// No one disk is fit to go on from. So the registry's side stays, and the node that the status sets against it goes.
+    fn stop_the_named_rival(&mut self, running: &[MachineId]) -> Checked {
+        if let Some(rival) = self.named_rival(running) {
             tracing::info!("the admins go on without machine {rival}");
             self.stop(rival);
             self.world.forks().count("rivalries settled");

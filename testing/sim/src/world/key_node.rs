@@ -128,6 +128,7 @@ impl World {
             refusal,
             ..
         } = self.processes[pid].node();
+        let shown = gate.standing().version();
         if let Some(event) = event.take() {
             node.handle(clock, event);
         }
@@ -152,6 +153,12 @@ impl World {
             if self.processes[pid].gate().is_some() {
                 self.act_for_node(pid, output)?;
             }
+        }
+        // A mark wakes the reads that wait for it, with no output.
+        let process = &mut self.processes[pid];
+        let is_news = standing.version() != shown && process.gate().is_some();
+        if is_news && !process.port().tasks.is_empty() {
+            self.poll_service(pid)?;
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! A `CiphertextBlob`, and the bytes of an encryption context. `docs/aws.md` has the formats, which never change.
+//! A `CiphertextBlob`, and the bytes of an encryption context. `docs/use/aws.md` has the formats, which never change.
 
 use std::collections::BTreeMap;
 

@@ -64,6 +64,7 @@ impl Pool {
         let awaits_derive = link.health < Health::Slow && !link.awaits_pong;
         let silence = link.unanswered_for(now);
         let is_deep = awaits_derive && silence >= DERIVE_ON_TIME || self.is_swamped(now);
+        let is_deep = is_deep && !self.is_yet_to_try_abroad(silence, now);
         let (queue, most) = match (silence * u32::from(is_deep)).max(link.queue(now)) {
             deep if deep >= DEEP.0 => (deep, DEEP.1),
             _ => (
@@ -73,6 +74,12 @@ impl Pool {
         };
         self.gathered_at = made + most.min(GATHERS * queue.saturating_sub(NOISE));
         self.gathered_at
+    }
+
+    /// A client that had no refuge when this `silence` began may only have lost its region, and needs a moment to find out.
+    fn is_yet_to_try_abroad(&self, silence: Duration, now: Instant) -> bool {
+        let was_refuge = |link: &Link| !link.is_home() && now - link.opened >= silence;
+        silence < DEEP.1 && self.atlas.regions().len() > 1 && !self.links.iter().any(was_refuge)
     }
 
     /// Whether every node is behind a deep queue, or seems so. Copies and pings would only keep that full.

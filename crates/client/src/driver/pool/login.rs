@@ -47,6 +47,7 @@ impl Pool {
                     .ask_about(addresses.iter().map(String::as_str));
             }
             Progress::Far(_) => {}
+            Progress::Near => self.beacon = None,
             Progress::Opened(address, connection, challenge) => {
                 let mut link = self.new_link(address, connection, self.tls.clone(), now);
                 link.offered = Some(challenge).filter(|_| self.atlas.is_blank());

@@ -16,6 +16,43 @@ fn sealed(session: &mut Session, message: &Message<'_>) -> Vec<Vec<u8>> {
     out.chunks(DATAGRAM_BYTES).map(Vec::from).collect()
 }
 
+/// Python's `cryptography` sealed these, as the module describes it.
+#[test]
+fn each_kind_of_datagram_keeps_its_bytes() {
+    let (mut client, _) = ends();
+    for (message, bytes) in [
+        (
+            Message::Frames(b"a".into()),
+            "00010203040506070000000064fe831678b8e8abd3c1997c4bc0d0c544e3d6",
+        ),
+        (
+            Message::Token {
+                token: 7,
+                datagram_bytes: TOKEN_DATAGRAM_BYTES,
+            },
+            "000102030405060701000000e4940cab6c0d9dcbebe54209bd675c95cb5913d225cd81f6d108",
+        ),
+        (
+            Message::TooLong(7),
+            "00010203040506070200000089aebe27ae82ac720938ed0a0e1dde9a795ea7af3042e86a93cb",
+        ),
+        (
+            Message::Bye,
+            "0001020304050607030000007b07699acc5ac2a996086991aedd5e3a20e7",
+        ),
+        (
+            Message::First(b"a".into()),
+            "00010203040506070400000002c969784606ce0627f0a5c91cc77ce25e9a67",
+        ),
+        (
+            Message::Ruling(b"a".into()),
+            "000102030405060705000000d0f4088691f720bb048000a7ba6c16bdd6c5df",
+        ),
+    ] {
+        assert_eq!(hex::encode(sealed(&mut client, &message).concat()), bytes);
+    }
+}
+
 #[test]
 fn a_datagram_opens_once_unaltered_and_only_at_the_other_end() {
     let (mut client, mut node) = ends();

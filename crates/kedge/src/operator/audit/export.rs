@@ -164,7 +164,7 @@ impl Export {
             }
             let member = members.nodes.iter().find(|it| it.node == trail.node);
             let why = match member {
-                Some(it) => run.of_member((&registry, &fetcher), it, &trail, written_by)?,
+                Some(it) => run.of_member((&registry, &mut fetcher), it, &trail, written_by)?,
                 None => None,
             };
             let why = match member.is_some() && why.is_none() {
@@ -270,20 +270,34 @@ impl Run {
     /// Returns why it gave no trail, if so.
     fn of_member(
         &mut self,
-        (registry, fetcher): (&Registry, &Fetcher<'_>),
+        (registry, fetcher): (&Registry, &mut Fetcher<'_>),
         member: &Member,
         trail: &Trail,
         written_by: Instant,
     ) -> Result<Option<String>> {
         loop {
             let may_wait = Instant::now() < written_by;
-            let seen = &mut self.cursor.trails.entry(trail.node).or_default().seen;
-            let fetched = match fetcher.own(member, seen, self.since_ms)? {
+            let seen = self
+                .cursor
+                .trails
+                .entry(trail.node)
+                .or_default()
+                .seen
+                .clone();
+            let mut fetched = match fetcher.own(member, &seen, self.since_ms)? {
                 Ok(fetched) => fetched,
                 Err(why) => return Ok(Some(why)),
             };
-            seen.kept.clone_from(&fetched.kept);
-            let files = files_of(registry, trail, &fetched, self.since_ms)?;
+            let mut files = files_of(registry, trail, &fetched, self.since_ms)?;
+            // It may have left, and returned with an empty disk.
+            if fetcher.has_copies(trail.node) && self.lacks_an_end(trail, &files)? {
+                let copies = fetcher.copies(trail.node, &seen)?;
+                fetched.folders.extend(copies.folders);
+                fetched.kept.extend(copies.kept);
+                files = files_of(registry, trail, &fetched, self.since_ms)?;
+            }
+            let place = self.cursor.trails.entry(trail.node).or_default();
+            place.seen.kept.clone_from(&fetched.kept);
             if self.trail(trail, &files, may_wait)? {
                 return Ok(None);
             }
@@ -351,11 +365,26 @@ impl Run {
 
     /// Whether reading these files would pass over records that other files may have.
     fn has_hole(&self, trail: &Trail, files: &Folder) -> Result<bool> {
-        let from = self.cursor.trails[&trail.node].seen.chains.values();
-        let chains =
-            files.read_after(from.copied(), trail.node, &trail.keys, &trail.heads, |_| {})?;
+        let chains = self.preview(trail, files)?;
         let mut problems = chains.iter().flat_map(|it| &it.problems);
         Ok(problems.any(|it| matches!(it, Problem::Missing { .. } | Problem::Damaged { .. })))
+    }
+
+    /// Whether these files end before a head, or leave an earlier boot open: the registry may not have heard its end.
+    fn lacks_an_end(&self, trail: &Trail, files: &Folder) -> Result<bool> {
+        let open = &self.cursor.trails[&trail.node].open;
+        let latest = trail.heads.last().map(|it| it.chain);
+        let is_cut = |it: &Problem| matches!(it, Problem::Cut { .. } | Problem::Short { .. });
+        Ok(self.preview(trail, files)?.iter().any(|it| {
+            it.problems.iter().any(is_cut)
+                || (open.contains(&it.chain) && !it.closed && Some(it.chain) != latest)
+        }))
+    }
+
+    /// What reading these files would find, with no line shown.
+    fn preview(&self, trail: &Trail, files: &Folder) -> io::Result<Vec<Chain>> {
+        let from = self.cursor.trails[&trail.node].seen.chains.values();
+        files.read_after(from.copied(), trail.node, &trail.keys, &trail.heads, |_| {})
     }
 
     /// When each machine got the master secret, and lost its right to that.

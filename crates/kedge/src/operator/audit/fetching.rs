@@ -87,6 +87,11 @@ impl<'a> Fetcher<'a> {
         Ok(trails)
     }
 
+    /// By what the stewards told [`Self::trails_besides`].
+    pub fn has_copies(&self, node: NodeId) -> bool {
+        (self.stewards.as_ref()).is_some_and(|it| it.by_trail.contains_key(&node))
+    }
+
     /// What the other nodes keep of this one's trail.
     pub fn copies(&mut self, node: NodeId, seen: &Seen) -> Result<Fetched> {
         let mut fetched = Fetched::default();

@@ -95,7 +95,7 @@ pub fn finish_node(
     );
     let text = match papers.key {
         Custodian::Folder(_) => {
-            text + "\nThe folder has the node's key, so any copy of it can be that node. With --key it has none: see docs/install.md."
+            text + "\nThe folder has the node's key, so any copy of it can be that node. With --key it has none: see docs/operate/install.md."
         }
         _ => text,
     };

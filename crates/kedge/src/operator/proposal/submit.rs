@@ -227,9 +227,9 @@ fn next_step(action: &Action) -> Option<String> {
              `kedge app destroy {app} --confirm`.\nAny admin can call it off with --cancel."
         )),
         Action::Custody(CustodyChange::Roots(RootChange::Order)) | Action::ReplaceAdmins(_) => Some(
-            "Client certificates from before a new root count until `kedge root retire`: see docs/custody.md.".into()),
+            "Client certificates from before a new root count until `kedge root retire`: see docs/operate/custody.md.".into()),
         Action::Revoke(Revocation::Node(_) | Revocation::Issuer(_)) => Some(
-            "If a node's keys were stolen, run `kedge root replace` next: see docs/custody.md.".into(),
+            "If a node's keys were stolen, run `kedge root replace` next: see docs/operate/custody.md.".into(),
         ),
         Action::Restore(Revocation::Node(_) | Revocation::Issuer(_) | Revocation::Release(_)) => {
             Some("Restart the nodes that were cut off.".into())
@@ -273,7 +273,7 @@ pub fn propose_recovery(
     let mut logbook = operator.note(|it| it.note(status))?;
     ensure!(
         recover.keep.is_none() || logbook.has_foundings(),
-        "--keep needs format 5; follow the steps under \"Rival admins\" in docs/recovery.md instead"
+        "--keep needs format 5; follow the steps under \"Rival admins\" in docs/operate/recovery.md instead"
     );
     let (key, nonce) = (
         operator.key()?.signer().public(),

@@ -5,7 +5,7 @@ use kedge_core::{
     wire,
 };
 use kedge_net::{Badge, BootKey, Charge, Endpoint, Inbox, Network, Peer};
-use kedge_registry::admin::Reply;
+use kedge_registry::admin::{Reply, Worded};
 use tokio::{net::TcpListener, sync::mpsc};
 
 use super::*;
@@ -79,20 +79,26 @@ fn outcome_within(patience: Duration, answers: Vec<Answer>) -> Result<u64> {
 #[test]
 fn a_passing_refusal_of_an_order_that_was_sent_before_is_no_outcome() {
     let (waits, done) = (Answer::Pending("it".into()), done_at(7));
-    let [passing, lasting] = [FOR_NOW, "never"].map(|it| Answer::Refused(it.into()));
-    assert!(outcome(vec![passing.clone(), done.clone()]).is_err());
-    assert!(outcome(vec![waits.clone(), lasting, done.clone()]).is_err());
-    assert_eq!(outcome(vec![waits, passing, done]).unwrap(), 7);
+    let lasting = Answer::Refused("never".into());
+    for format in [Format::OLDEST, Format::NEWEST] {
+        let (waits, lasting, done) = (waits.clone(), lasting.clone(), done.clone());
+        let passing = Answer::Refused(Worded::new(Denial::ForNow { why: "no".into() }, format));
+        assert!(outcome(vec![passing.clone(), done.clone()]).is_err());
+        assert!(outcome(vec![waits.clone(), lasting, done.clone()]).is_err());
+        assert_eq!(outcome(vec![waits, passing, done]).unwrap(), 7);
+    }
 }
 
 #[test]
 fn a_recovery_that_is_about_to_go_on_gets_more_time() {
-    let outcome = |obstacle: &str| {
-        let mut answers = vec![Answer::Pending(obstacle.into()); 70];
+    let outcome = |obstacle| {
+        let mut answers = vec![Answer::Pending(obstacle); 70];
         answers.push(done_at(7));
         outcome_within(60 * PAUSE, answers).ok()
     };
-    assert_eq!([GOES_ON_SOON, "a node"].map(outcome), [Some(7), None]);
+    let soon = |format| Worded::new(Obstacle::GoesOnSoon { risk: "it".into() }, format);
+    let obstacles = [soon(Format::OLDEST), soon(Format::NEWEST), "a node".into()];
+    assert_eq!(obstacles.map(outcome), [Some(7), Some(7), None]);
 }
 
 fn done_at(epoch: u64) -> Answer {

@@ -195,7 +195,9 @@ impl Selection {
             }
         }
         if !self.dry_run {
-            crate::service::vouch::vouch_for_reads(client, &format!("{}-", self.prefix)).await?;
+            let any = format!("{}-", self.prefix);
+            let name = fates.keys().next().unwrap_or(&any);
+            crate::service::vouch::vouch_for_reads(client, name).await?;
         }
         Ok(fates)
     }

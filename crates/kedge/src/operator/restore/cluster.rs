@@ -81,7 +81,7 @@ pub fn restore(
     };
     let mut text = format!(
         "{backup}\nRestored {} to {}. Start each on its machine:\n  kedge serve node {}\n{}\n\
-         {next}: see docs/backup.md.",
+         {next}: see docs/operate/backup.md.",
         count(secrets, "secret"),
         count(nodes.len(), "node-N folder"),
         quoted(Path::new("node-N").join(machine::CONFIG)),
@@ -93,7 +93,7 @@ pub fn restore(
         text += &format!("\n{error:#}.");
     }
     if !opened.contents.policy.custody.witnesses.is_empty() {
-        text += "\nThe old cluster's witnesses are not this one's. Once it serves, give it its own: see docs/witnesses.md.";
+        text += "\nThe old cluster's witnesses are not this one's. Once it serves, give it its own: see docs/operate/witnesses.md.";
     }
     if !is_exact(version) {
         text += "\nThe backup's versions are near 2^53, so the new ones are above it. Programs must read them as 64-bit integers, and not as JavaScript's numbers.";

@@ -1,4 +1,4 @@
-//! Secrets, their histories and their changes, as `docs/api.md` and `docs/agent.md` say.
+//! Secrets, their histories and their changes, as `docs/reference/api.md` and `docs/use/agent.md` say.
 
 use std::{collections::BTreeMap, time::SystemTime};
 

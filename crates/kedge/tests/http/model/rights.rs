@@ -1,4 +1,4 @@
-//! Who is who, and may do what with which name, as `docs/roles.md` and `docs/revocation.md` say.
+//! Who is who, and may do what with which name, as `docs/operate/roles.md` and `docs/operate/revocation.md` say.
 //! It shares no logic with the product.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -256,6 +256,7 @@ fn it_leads_without_its_tail_once_reads_have_begun() {
         id: scene.script.clock().since_boot.as_micros() as u64,
         seats: Default::default(),
         is_for_keys_only: false,
+        remembered: None,
     }));
     assert_eq!(scene.told_tail(), None);
     scene.script.begin_term(ME);

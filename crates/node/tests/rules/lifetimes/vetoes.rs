@@ -219,7 +219,7 @@ fn a_keyed_write_takes_no_lock_that_only_the_servers_clocks_have_ended() {
     assert_eq!(scene.write(write.clone()), Outcome::TimeInDoubt);
 }
 
-/// A limit: see docs/time.md. It has the same bytes as a timely repeat under right clocks, which must apply.
+/// A limit: see docs/internals/time.md. It has the same bytes as a timely repeat under right clocks, which must apply.
 #[test]
 #[should_panic(expected = "it outlives its ttl")]
 fn known_issue_a_keyed_put_with_only_a_date_can_begin_its_lifetime_minutes_ahead() {

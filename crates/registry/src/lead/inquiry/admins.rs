@@ -8,8 +8,8 @@ use kedge_core::{
     view::View,
 };
 
-use super::{Review, histories::Choice, witnesses::Witness};
-use crate::admin::NEWER_ADMINS;
+use super::{Review, Wait, histories::Choice, witnesses::Witness};
+use crate::admin::Obstacle;
 
 impl Review<'_> {
     /// † The signers' `admin set` may be on no disk, and a founding would end it.
@@ -40,7 +40,7 @@ impl Review<'_> {
 
     /// † Those who rule afterwards must have signed, and be the admins or their heirs in every state that counts.
     /// Otherwise former admins could make a history on old copies, and keep that.
-    pub(super) fn require_admins(&self, choice: &Choice) -> Result<(), String> {
+    pub(super) fn require_admins(&self, choice: &Choice) -> Result<(), Wait> {
         let policy = (self.with_heirs(self.with_keys(choice.view.clone()), choice)).policy;
         let line = &policy.successions;
         let obeys = |view: &View| view.policy.obeys(sets(line));
@@ -51,24 +51,20 @@ impl Review<'_> {
         };
         let ours = self.a_node_of(choice.view);
         if let Some(Witness { node, .. }) = self.panel.witnesses.values().find(disobeys) {
-            return Err(format!(
-                "node {node} has other admins than {ours}: {RIVAL_ADMINS}"
-            ));
+            return Err(format!("node {node} has other admins than {ours}: {RIVAL_ADMINS}").into());
         }
         let signed = self.recovery.order.check_signers(&policy);
         // After an earlier adoption, the registry may take no order from those who would have to sign.
         let can_be_signed = signed.is_ok() || obeys(&self.cx.state().view);
         if !obeys(&self.recovery.own_view) || !can_be_signed {
-            return Err(format!(
-                "the registry has other admins than {ours}: {RIVAL_ADMINS}"
-            ));
+            return Err(
+                format!("the registry has other admins than {ours}: {RIVAL_ADMINS}").into(),
+            );
         }
         signed.map_err(|why| {
-            let keys = Vec::from_iter(policy.admins.keys.iter().map(|it| format!("{it:.8}")));
-            format!(
-                "{NEWER_ADMINS}: {why}, by running `kedge recover` again. Their keys begin with {}",
-                keys.join(", ")
-            )
+            let key_prefixes =
+                Vec::from_iter(policy.admins.keys.iter().map(|it| format!("{it:.8}")));
+            self.wait_for(Obstacle::NewerAdmins { why, key_prefixes })
         })
     }
 
@@ -80,4 +76,4 @@ impl Review<'_> {
 }
 
 const RIVAL_ADMINS: &str = "stop the nodes of the side that is to go, empty the replicas if they are on it, \
-                            and run `kedge recover` again (see \"Rival admins\" in docs/recovery.md)";
+                            and run `kedge recover` again (see \"Rival admins\" in docs/operate/recovery.md)";

@@ -11,6 +11,7 @@ use kedge_core::{
     session::DiskReport,
     view::View,
 };
+use kedge_witness::{Note, Written};
 
 use super::witnesses::Panel;
 use crate::{
@@ -36,6 +37,7 @@ pub(super) struct Evidence<'a> {
     earlier: Vec<Fact>,
     /// Of every view that is known.
     histories: Vec<&'a Branches>,
+    note: Option<&'a Note>,
 }
 
 /// What resuming from a chain would mean.
@@ -72,6 +74,7 @@ impl<'a> Evidence<'a> {
         panel: &Panel<'a>,
         view: &View,
         objections: &[Mark],
+        note: Option<&'a Note>,
     ) -> Self {
         let own = Fact::of_registry(state, recovery);
         let heard = (panel.stamps().map(|it| it.mark())).chain(objections.iter().copied());
@@ -116,6 +119,7 @@ impl<'a> Evidence<'a> {
             facts,
             earlier: past.into_iter().map(|it| it.1).chain(ends).collect(),
             histories,
+            note,
         }
     }
 
@@ -199,7 +203,11 @@ impl<'a> Evidence<'a> {
         let kept = kept.copied().unwrap_or(Fact::of(&Header::genesis()));
         let reach = held.iter().filter_map(|it| it.version).max();
         let own = reach.unwrap_or(tip.version);
-        let partings = Vec::from_iter(lacked.iter().map(|it| self.parting(chains, &kept, it)));
+        let parting = |fact: &Fact| match self.parting(chains, &kept, fact) {
+            Parting::Unknown => self.parting_by_note((chains, chain), &kept, fact),
+            known => known,
+        };
+        let partings = Vec::from_iter(lacked.iter().map(parting));
         let shared = |parting: &Parting| match *parting {
             Parting::Nowhere => own,
             Parting::After(version) => version,
@@ -286,6 +294,32 @@ impl<'a> Evidence<'a> {
             (it.shared_version(&theirs)).filter(|_| theirs.holds(other, fact.head))
         });
         (shared.max().or_else(|| by_term.min())).map_or(Parting::Unknown, Parting::After)
+    }
+
+    /// The witnesses' block may be of a branch that no disk knows. Their note says which blocks it descends from.
+    fn parting_by_note(
+        &self,
+        (chains, chain): (&Chains, Chain),
+        kept: &Fact,
+        fact: &Fact,
+    ) -> Parting {
+        let note = self.note.filter(|it| it.written.block.head == fact.head);
+        let restarts = note.into_iter().flat_map(|it| &it.restarts);
+        let shared = |&Written { block, version }: &Written| {
+            let onset = Fact {
+                version: Some(version),
+                ..Fact::heard(&block)
+            };
+            let is_held = [kept.head, chain.tip.head()].contains(&onset.head)
+                || self.leads_past(chain, &onset);
+            match self.parting(chains, kept, &onset) {
+                _ if is_held => Some(version),
+                Parting::Nowhere => Some(version),
+                Parting::After(parted) => Some(parted.min(version)),
+                Parting::Unknown => None,
+            }
+        };
+        (restarts.filter_map(shared).next()).map_or(Parting::Unknown, Parting::After)
     }
 
     /// No write in that block has a higher version.

@@ -50,6 +50,7 @@ impl Review<'_> {
             &self.panel,
             choice.view,
             &objections,
+            self.note(),
         );
         // † A member that lost its disk may have the secret again, and an empty store.
         let is_unwritten = evidence.is_empty() && !state.blank;
@@ -150,7 +151,10 @@ impl Review<'_> {
         let histories = self.histories();
         let has_rival_writes = |it: &&View| histories.may_have_writes(it, choice.view);
         let missing = self.missing(choice);
+        // † The nodes pool their states only afterwards, when any silent one that has the rest is a stranger.
+        let is_damaged = way.chain.disk.tip.is_none() && view.format >= Format::V7;
         if verdict.loses.is_some()
+            || is_damaged
             || missing.is_some_and(|it| it.actions.is_some())
             || may_cut_writes
             || is_void
@@ -159,7 +163,7 @@ impl Review<'_> {
             let shared = |it: &&View| it.branches.shared_version(&choice.view.branches);
             let shared = choice.rivals.iter().map(|it| shared(it).unwrap_or(0));
             let version = shared.fold(verdict.version, u64::min);
-            self.require_agreement(keeps, version, verdict.loses, missing)?;
+            self.require_agreement(keeps, version, verdict.loses, missing, is_damaged)?;
         }
         Ok(resume(tip, Some(way.chain), onset, verdict.version))
     }
@@ -234,13 +238,13 @@ impl Review<'_> {
     }
 
     /// † No recovery chooses between histories.
-    fn require_one_history(&self, choice: &Choice) -> Result<(), String> {
+    fn require_one_history(&self, choice: &Choice) -> Result<(), Wait> {
         if choice.is_settled {
             return Ok(());
         }
         self.accept_loss(TWO_HISTORIES.into())?;
         self.require_disks()?;
-        Err(self.histories().ask_which())
+        Err(self.histories().ask_which().into())
     }
 
     /// † Two histories can share a view, if one has only writes of its own. So every whole state counts here, even
@@ -556,7 +560,7 @@ impl Review<'_> {
         }
         Err(
             "no member that answers has both the master secret and a whole state: bring one back, or a state \
-             that one has set aside (see docs/recovery.md)"
+             that one has set aside (see docs/operate/recovery.md)"
                 .into(),
         )
     }
@@ -666,6 +670,7 @@ impl Review<'_> {
         version: u64,
         anchored: Option<u64>,
         missing: Option<Missing>,
+        is_damaged: bool,
     ) -> Result<(), Wait> {
         let state = self.cx.state();
         let stored = (state.stored_version).filter(|it| it >> ERA_SHIFT == version >> ERA_SHIFT);
@@ -676,6 +681,7 @@ impl Review<'_> {
             version,
             anchored,
             missing,
+            is_damaged,
             versions: stored
                 .and_then(|it| it.checked_sub(version))
                 .filter(|&it| it > 0 && keeps != state.head),
@@ -689,7 +695,8 @@ impl Review<'_> {
                  `{}` and agree to that",
                 loss.explain(),
                 self.losing_command()
-            ),
+            )
+            .into(),
             loss: Some(Box::new(loss)),
         })
     }

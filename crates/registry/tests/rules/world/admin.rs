@@ -2,14 +2,27 @@
 
 use kedge_core::{
     crypto::SigningKey,
+    format::Format,
     ids::{IncarnationId, Nonce},
     trust::Endorsed,
+    witnesses::Witness,
 };
 use kedge_registry::admin::*;
 
 use super::World;
 
 const LINK: IncarnationId = IncarnationId([9; 32]);
+
+/// What a program steers by carries its meaning from format 7, and never before, since 0.6.0 could not read that.
+pub(super) fn check_meaning(answer: &Answer, format: Format) {
+    let steers = match answer {
+        Answer::Pending(why) => why.obstacle().is_some(),
+        Answer::Refused(why) => why.denial().is_some(),
+        _ => return,
+    };
+    let has_meaning = Format::needed_by(answer) >= Format::V7;
+    assert_eq!(has_meaning, steers && format >= Format::V7, "{answer:?}");
+}
 
 impl World {
     pub fn session(&self, admin: &SigningKey) -> Session {
@@ -104,6 +117,19 @@ impl World {
     /// Without this, no second history grows while a member is off.
     pub fn excuse_the_absent(&mut self) {
         self.must(Action::ExcuseAbsent(true));
+    }
+
+    pub fn name_witnesses(&mut self) {
+        let ids = [1, 2, 3].map(|it| IncarnationId([it; 32]));
+        let new = |id| (id, kedge_witness::Witness::new(Default::default()));
+        self.witnesses = ids.map(new).into();
+        let address = || "host:1".into();
+        let members = ids.map(|id| Witness {
+            id,
+            address: address(),
+        });
+        self.must(Action::SetWitnesses(members.into()));
+        self.run(1000);
     }
 
     pub fn recovery(&mut self, edit: impl FnOnce(&mut Recover)) -> Endorsed<Order> {

@@ -517,7 +517,10 @@ impl World {
                 let delay = delay + if is_near { 0 } else { sender.lag_ms };
                 return self.post(delay, Packet::Peer(me, to, wire::encode(&message)));
             }
-            Output::ToAdmin(_, reply) => return self.replies.push(reply),
+            Output::ToAdmin(_, reply) => {
+                admin::check_meaning(&reply.answer, self.process(slot).unwrap().view().format);
+                return self.replies.push(reply);
+            }
             Output::Shelf(name, write) => {
                 let file = self.replicas[slot].shelf.as_mut().and_then(|shelf| {
                     shelf.extend(write.map(|bytes| (name, bytes)));

@@ -347,6 +347,7 @@ impl Node {
         (is_called && self.script.answers_roll_calls && !self.boot.is_rolled_back).then(|| {
             ToRegistry::Links(Links {
                 id: now,
+                remembered: None,
                 epoch: view.epoch,
                 answered: (view
                     .slots

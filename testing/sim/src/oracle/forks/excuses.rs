@@ -89,7 +89,7 @@ impl World {
         let knowing = forks.nodes.iter().filter(|(machine, memory)| {
             forks.knew(memory, fact, view, began)
                 && self.has_a_say(**machine, view)
-                && !forks.was_signed_away(**machine, view, standing.done_at)
+                && !forks.was_signed_away(**machine, view, fact)
         });
         let running = knowing.clone().find(|(_, memory)| {
             let since = memory.running_since;

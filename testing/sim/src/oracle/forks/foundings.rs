@@ -68,37 +68,46 @@ impl Forks {
 
     /// A founding may be stored just as a disaster takes its leader, and show only afterwards.
     pub(super) fn see_foundings(&mut self, view: &View, now: Duration) {
+        let mut previous = 0;
         for weighed in view.branches.foundings().map(|it| &it.weighed) {
             let is_lost = |(fact, it): &(&Fact, &super::facts::Standing)| match fact {
-                Fact::Write(_) => it.version > weighed.sure_version,
+                Fact::Write(_) => {
+                    it.version > weighed.sure_version || self.has_given_up(previous, fact)
+                }
                 Fact::Order(effect) => !effect.is_in(view),
             };
             if !self.foundings.contains_key(&weighed.founding) {
+                let lost = self.facts.iter().filter(is_lost);
+                let founding = Founding {
+                    ended_at: now,
+                    gave_up: lost.map(|it| it.0.clone()).collect(),
+                    ..Founding::default()
+                };
+                self.foundings.insert(weighed.founding, founding);
                 self.recoveries.end_the_forgotten();
             }
-            self.foundings
-                .entry(weighed.founding)
-                .or_insert_with(|| Founding {
-                    ended_at: now,
-                    gave_up: (self.facts.iter().filter(is_lost))
-                        .map(|it| it.0.clone())
-                        .collect(),
-                    ..Founding::default()
-                });
+            previous = weighed.founding;
         }
     }
 
     /// Limit B: the admins may have done without this node, so what it remembers need stop nothing.
     pub(super) fn may_be_stranger(&self, machine: MachineId, view: &View) -> bool {
-        self.was_signed_away(machine, view, Duration::ZERO)
+        self.was_left_out(machine, view, |_| true)
     }
 
-    /// Whether a founding may have done without this node after `done_at`. None covers what came later.
-    pub(super) fn was_signed_away(
+    /// Whether a founding may have done without this node once it had the fact. None covers what came later.
+    pub(super) fn was_signed_away(&self, machine: MachineId, view: &View, fact: &Fact) -> bool {
+        let done_at = self.facts[fact].done_at;
+        self.was_left_out(machine, view, |it| {
+            done_at <= it.ended_at || it.unseen.contains(fact)
+        })
+    }
+
+    fn was_left_out(
         &self,
         machine: MachineId,
         view: &View,
-        done_at: Duration,
+        counts: impl Fn(&Founding) -> bool,
     ) -> bool {
         let Memory { saved, newest, .. } = &self.nodes[&machine];
         let own = saved.as_ref().map_or(0, |it| it.founding());
@@ -106,8 +115,7 @@ impl Forks {
             |it: &Arc<View>| !Line::in_office(view).includes(&Line::in_office(it));
         foundings_of(view).filter(|it| own < *it).any(|number| {
             self.foundings.get(&number).is_none_or(|it| {
-                done_at <= it.ended_at
-                    && (!it.heard.contains(&machine) || newest.iter().any(has_other_admins))
+                counts(it) && (!it.heard.contains(&machine) || newest.iter().any(has_other_admins))
             })
         })
     }

@@ -114,7 +114,7 @@ impl World {
         let (machine, _) = forks.keepers.on_disk.iter().find(|&(&machine, on_disk)| {
             let node = &self.machines[machine].node;
             let is_covered = forks.excuses.covers(node, standing.done_at)
-                || forks.was_signed_away(machine, view, standing.done_at);
+                || forks.was_signed_away(machine, view, fact);
             on_disk.get(write).is_some_and(|it| *it <= start.seen_at)
                 && start.unrevoked_members.contains(node)
                 && !is_covered

@@ -233,12 +233,14 @@ impl World {
 
     /// Those who can go on with this node alone, if its disk leaves no doubt of that.
     pub(crate) fn admins_on_sound_disk(&self, machine: MachineId) -> Option<Line> {
-        let forks = self.known_forks();
-        let last = forks.nodes[&machine].newest.last()?;
-        let is_fit = forks.nodes[&machine].saved.is_some()
-            && self.has_a_say(machine, last)
-            && self.has_sound_disk(machine);
-        is_fit.then(|| Line::in_office(last))
+        let has_saved = self.known_forks().nodes[&machine].saved.is_some();
+        (self.last_admins_of(machine)).filter(|_| has_saved && self.has_sound_disk(machine))
+    }
+
+    /// Those of the last view that it has had, unless that revokes it.
+    pub(crate) fn last_admins_of(&self, machine: MachineId) -> Option<Line> {
+        let last = self.known_forks().nodes[&machine].newest.last()?;
+        self.has_a_say(machine, last).then(|| Line::in_office(last))
     }
 
     pub(crate) fn has_sound_disk(&self, machine: MachineId) -> bool {
@@ -262,6 +264,13 @@ impl World {
 
     pub(crate) fn has_whole_state(&self, machine: MachineId, disk: &MemDisk) -> bool {
         (self.open(machine, disk)).is_some_and(|it| it.is_whole() && it.applied().height > 0)
+    }
+
+    /// Whether it has a whole state, without having written off any record or value.
+    pub(crate) fn has_all_data(&self, machine: MachineId) -> bool {
+        let disk = &self.machines[machine].disk;
+        self.has_whole_state(machine, disk)
+            && (self.open(machine, disk)).is_some_and(|it| it.lost().is_none())
     }
 
     /// A replica's disk goes back, is damaged or is answered for. One from another history outweighs the rest.

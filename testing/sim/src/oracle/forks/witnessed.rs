@@ -1,4 +1,4 @@
-//! [The guarantee with witnesses](../../../../../docs/witnesses.md#the-guarantee). Only a loss that the admins were shown
+//! [The guarantee with witnesses](../../../../../docs/operate/witnesses.md#the-guarantee). Only a loss that the admins were shown
 //! excuses an older answer, whichever disks went back.
 
 use std::{collections::BTreeMap, time::Duration};

@@ -350,7 +350,7 @@ fn a_stranger_that_has_lost_its_view_and_its_note_stops_nothing() {
     );
 }
 
-/// A known issue: see docs/known-issues.md. Its blocks do not say which of the two foundings was the later.
+/// A known issue: see docs/reference/known-issues.md. Its blocks do not say which of the two foundings was the later.
 #[test]
 #[should_panic(expected = "it stops the cluster")]
 fn known_issue_a_stranger_that_has_lost_its_view_its_note_and_its_mark_can_stop_the_cluster() {
@@ -429,7 +429,7 @@ fn status_says_that_no_state_is_whole_once_the_nodes_have_failed_to_pool_theirs(
     Ok(())
 }
 
-/// A known issue: see docs/known-issues.md. One node ran on, and has the founding's view in memory only.
+/// A known issue: see docs/reference/known-issues.md. One node ran on, and has the founding's view in memory only.
 #[test]
 #[should_panic(expected = "a loss is asked for without need")]
 fn known_issue_an_accepted_loss_that_stored_nothing_is_asked_for_again() {

@@ -184,6 +184,47 @@ fn rival_admins_are_parted_although_every_disk_is_damaged() -> Checked {
     })
 }
 
+/// The one whole disk has saved no view of its admins, and the registry is from a history with others.
+#[test]
+fn rival_admins_are_parted_although_the_last_disk_has_only_noted_its_own() -> Checked {
+    ends_in(ANY, 1, 3, |stage| {
+        stage.replace_admins()?;
+        stage.pass(2 * SECOND)?;
+        let first = stage.mark();
+        stage.strike_as(0, "bbb bbb");
+        stage.hand_the_cluster_to(0);
+        stage.goes_on()?;
+        stage.replace_admins()?;
+        stage.pass(2 * SECOND)?;
+        stage.strike_as(0, "... bee");
+        stage.pass(2 * SECOND)?;
+        stage.strike_as(first, "bbb rrr");
+        Ok(())
+    })
+}
+
+/// A recovery by a fast clock dates the third node's history after each later founding, so it is no stranger to any.
+#[test]
+fn a_rival_that_a_fast_clock_has_dated_ahead_is_emptied_as_the_manual_says() -> Checked {
+    // The admins may also take its side.
+    for seed in 0..12 {
+        let mut stage = excused(3, seed)?;
+        stage.office.teams[0].clock_skew_ms = 3_600_000;
+        stage.recover_anyway()?;
+        stage.replace_admins()?;
+        stage.pass(2 * SECOND)?;
+        stage.strike_as(0, "ooo ooo");
+        stage.hand_the_cluster_to(0);
+        stage.found_as(0, "eee boo")?;
+        stage.strike_as(0, "... .e.");
+        stage.demand_recovery()?;
+        if stage.count("rivals' data moved away") == 1 {
+            return Ok(());
+        }
+    }
+    panic!("it never lost twice");
+}
+
 #[test]
 fn the_admins_choose_between_a_state_that_was_partly_given_up_and_a_much_older_one() -> Checked {
     ends_in(NAMED, 1, 3, |stage| {

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use kedge_core::write::Outcome;
 use kedge_registry::admin::{Action, Recover, Revocation};
-use kedge_witness::{Claim, Request};
+use kedge_witness::{Claim, Note, Request};
 
 use super::*;
 use crate::clients::{Operation, app};
@@ -42,7 +43,7 @@ impl Stage {
         let lines = findings
             .iter()
             .map(|it| format!("{}: {}\n", it.problem, it.remedy));
-        Ok(lines.collect::<String>() + &status.recovery.unwrap_or_default())
+        Ok(lines.collect::<String>() + status.recovery.as_deref().unwrap_or_default())
     }
 
     fn outcome_of(&mut self, kind: Kind) -> Checked<&Operation> {
@@ -125,6 +126,49 @@ fn every_disk_goes_back_to_just_before_an_acknowledged_write() -> Checked {
     })
 }
 
+/// The disks are from the first restart, or from a while before it. Returns the version of their last write, and the one shown.
+fn go_back_over_restarts(restarts: usize, written_on: Duration) -> Checked<(u64, u64)> {
+    let mut stage = witnessed(3, 0)?;
+    stage.are_writing = false;
+    stage.pass(SECOND)?;
+    let write = stage.write()?;
+    let Some(Served::Written(Outcome::Done { version })) =
+        stage.world.clients.operations[write].answer
+    else {
+        panic!("the write failed");
+    };
+    stage.pass(2 * SECOND)?;
+    let before = stage.mark();
+    stage.are_writing = true;
+    stage.pass(written_on)?;
+    for _ in 0..restarts {
+        stage.strike_as(0, "rrr rrr");
+        stage.goes_on()?;
+    }
+    stage.strike_as(before, "bbb bbb");
+    stage.demand_recovery()?;
+    let shown = stage.world.forks().version_shown_as_kept();
+    Ok((version, shown.expect("a loss is shown")))
+}
+
+#[test]
+fn a_loss_from_before_a_few_restarts_begins_after_the_last_write_that_is_kept() -> Checked {
+    for restarts in [1, Note::MAX_RESTARTS] {
+        for written_on in [Duration::ZERO, 2 * SECOND] {
+            let (kept, shown) = go_back_over_restarts(restarts, written_on)?;
+            assert_eq!(shown, kept, "{restarts} restarts, after {written_on:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "every write after version 0")]
+fn known_issue_a_loss_from_before_many_restarts_is_overstated() {
+    let (kept, shown) = go_back_over_restarts(Note::MAX_RESTARTS + 1, Duration::ZERO).unwrap();
+    assert_eq!(shown, kept, "it loses every write after version {shown}");
+}
+
 #[test]
 fn every_disk_goes_back_to_just_before_a_revocation() -> Checked {
     ends_on(witnessed, SHOWN, 1, 3, |stage| {
@@ -181,11 +225,13 @@ fn a_power_cut_needs_no_admin_beside_dead_members_and_a_dead_witness() -> Checke
     ends_on(witnessed, ANY, 0, 5, |stage| {
         // The witnesses may then be ahead of every disk but the leader's.
         (stage.world.machines.iter_mut()).for_each(|it| it.disk_delay = SECOND / 20);
-        for _ in 0..4 {
+        // Four cuts come by chance, and the rest at each step of the write's way.
+        let steps = (1..=20).map(|step| Some(step * SECOND / 100));
+        for span in [None; 4].into_iter().chain(steps) {
             let write = stage.write()?;
             let put = stage.put();
             stage.world.begin(PROBE_CLIENT, put, None);
-            let span = stage.world.up_to(SECOND / 20);
+            let span = span.unwrap_or_else(|| stage.world.up_to(SECOND / 20));
             stage.world.run_for(span)?;
             stage.world.stop_witness(0);
             stage.strike_as(0, "rrr rrroo");
@@ -411,4 +457,85 @@ fn witnesses_hide_behind_the_round_trip_between_regions() -> Checked {
         }
     }
     Ok(())
+}
+
+/// The leader stores that recovery's end just as it loses the other replicas, and `--dead` then carries it out.
+#[test]
+fn a_founding_whose_end_nobody_saw_need_not_bring_back_an_earlier_loss() -> Checked {
+    for seed in 0..12 {
+        let mut stage = witnessed(3, seed)?;
+        let before = stage.mark();
+        stage.write()?;
+        stage.pass(SECOND)?;
+        stage.strike_as(before, "... bbb");
+        stage.demand_recovery()?;
+        (1..3).for_each(|it| stage.world.stop_witness(it));
+        stage.strike_as(0, "rrr ...");
+        stage.pass(2 * SECOND)?;
+        stage.order_recovery(0, losing())?;
+        let slot = stage.office.incident.order.as_ref().unwrap().slot;
+        let (dead, emptied) = ((slot + 1) % 3, (slot + 2) % 3);
+        let mut letters = *b"... ...";
+        (letters[dead], letters[emptied]) = (b'o', b'e');
+        stage.mend_witnesses();
+        stage.strike_as(0, str::from_utf8(&letters).unwrap());
+        stage.pass(2 * SECOND)?;
+        let terms = Recover {
+            dead: vec![dead as u8],
+            accept_empty: true,
+            ..losing()
+        };
+        stage.order_recovery(0, terms)?;
+        stage.demand_recovery()?;
+        let view = stage.status(0)?.unwrap().view;
+        if view.branches.foundings().count() as u64 > stage.count(ANY) {
+            return Ok(());
+        }
+    }
+    panic!("the oracle saw every end");
+}
+
+#[test]
+fn the_admins_name_a_node_again_that_was_off_when_they_first_named_it() -> Checked {
+    ends_on(witnessed, "histories named", 1, 3, |stage| {
+        let before = stage.mark();
+        stage.write()?;
+        stage.pass(SECOND)?;
+        stage.strike_as(before, "... bbb");
+        stage.demand_recovery()?;
+        stage.strike_as(before, "bbb bee");
+        let last = stage.world.nodes().start;
+        stage.stop(last);
+        stage.pass(2 * SECOND)?;
+        stage.keep(last)?;
+        stage.follow_status(8 * SECOND)?;
+        assert!(!stage.office.incident.misnamed.is_empty());
+        Ok(())
+    })
+}
+
+/// See journal/bugs/each-order-waits-again.md.
+#[test]
+#[should_panic(expected = "it has waited again")]
+fn known_issue_an_order_that_only_adds_keep_waits_for_more_nodes_again() {
+    let play = || {
+        let mut stage = witnessed(3, 0)?;
+        let before = stage.mark();
+        stage.write()?;
+        stage.pass(SECOND)?;
+        stage.strike_as(before, "... bbb");
+        stage.demand_recovery()?;
+        stage.strike_as(before, "bbb bee");
+        let has_named =
+            |it: &Stage| (it.office.incident.terms()).is_some_and(|it| it.keep.is_some());
+        while !has_named(&stage) {
+            assert!(stage.world.now < 4 * PATIENCE, "no node is asked for");
+            stage.follow_status(SECOND / 2)?;
+        }
+        let named_at = stage.world.now;
+        stage.demand_recovery()?;
+        Checked::Ok(stage.world.now - named_at)
+    };
+    let took = play().unwrap();
+    assert!(took < 15 * SECOND, "it has waited again, and took {took:?}");
 }

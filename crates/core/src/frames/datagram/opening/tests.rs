@@ -96,7 +96,19 @@ fn a_datagram_keeps_its_bytes() {
     assert_eq!(label.cut(Flight::Finish, b"tls"), finish);
     let again = [id, b"\x03\0\xe8\x03", token].concat();
     assert_eq!(label.again(Duration::from_secs(1)), again);
-    assert_eq!(label.cut(Flight::Hello, b"tls").len(), DATAGRAM_BYTES);
+    let welcome = [id, b"\x01\0\x03\0", token, b"tls"].concat();
+    assert_eq!(label.cut(Flight::Welcome, b"tls"), welcome);
+    let hello = [id, b"\0\0\x03\0", token, b"tls", &[0; 1173]].concat();
+    assert_eq!(label.cut(Flight::Hello, b"tls"), hello);
+    assert_eq!(label.tap(), [id, b"\x04\0\0\0", token, &[0; 6]].concat());
+    for (fitness, number) in [(Fitness::Well, 0), (Fitness::CutOff, 1), (Fitness::Full, 2)] {
+        assert_eq!(
+            label.here(fitness),
+            [id, &[5, 0, number, 0], token].concat()
+        );
+    }
+    let leave = [id, b"\x06\0\0\0", token].concat();
+    assert!(matches!(parse(&leave), Some((_, Content::Leave))));
 }
 
 #[test]

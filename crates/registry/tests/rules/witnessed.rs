@@ -1,0 +1,43 @@
+//! What waits for the witnesses.
+
+use kedge_registry::admin::{Action, Answer};
+
+use crate::{
+    orders::create,
+    revocations::{instance, with_app},
+    world::World,
+};
+
+#[test]
+fn an_order_is_done_only_once_the_witnesses_know_of_it() {
+    for action in [create(&["later"]), Action::Revoke(instance("thief"))] {
+        let mut world = with_app(3);
+        world.name_witnesses();
+        let off = std::mem::take(&mut world.witnesses);
+        let order = world.draft(action);
+        let order = world.keys.endorse(order);
+        let answer = world.submit(&order, 5);
+        let waits = matches!(&answer, Answer::Pending(why) if why.contains("witnesses"));
+        assert!(waits, "{answer:?}");
+        world.witnesses = off;
+        assert!(matches!(world.submit(&order, 2), Answer::Done { .. }));
+    }
+}
+
+/// Only they can tell of a group that the admins have formed in its place.
+#[test]
+fn after_a_gap_nothing_is_served_before_the_witnesses_have_answered() {
+    let mut world = World::serving(3);
+    world.name_witnesses();
+    (0..2).for_each(|slot| world.kill_replica(slot));
+    world.run(5000);
+    let branches = world.view().branches.0.len();
+    let off = std::mem::take(&mut world.witnesses);
+    world.start_replica(4);
+    world.until(3000, |it| it.view().branches.0.len() > branches);
+    world.run(5000);
+    assert!(world.status().witnesses.are_awaited);
+    assert_eq!(world.sequencer(), None);
+    world.witnesses = off;
+    world.await_anchors(3000);
+}
