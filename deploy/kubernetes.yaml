@@ -29,7 +29,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       initContainers:
         - name: kedge
-          image: registry.example.com/kedge:0.7.0
+          image: registry.example.com/kedge:0.8.0
           # A sidecar: the service starts once the startup probe has passed, and stops first.
           restartPolicy: Always
           command:

@@ -24,13 +24,14 @@ impl Format {
     pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
     pub const V7: Self = Self(7);
+    pub const V8: Self = Self(8);
     /// The oldest whose log the registry's own rules replay. A raise takes no snapshot, so a log of a later format
     /// can begin at this one.
     pub const OLDEST_REPLAYED: Self = Self::V4;
     /// The oldest that this release serves. Data of earlier formats is only decoded and migrated.
     pub const OLDEST: Self = Self::V6;
     /// This release reads every format up to this one.
-    pub const NEWEST: Self = Self::V7;
+    pub const NEWEST: Self = Self::V8;
 
     /// The encoding of every value that has no later field. A saved view of this format is hashed in one piece,
     /// and lists its revocations in the fields that [`View`](crate::view::View) converts at a raise.
@@ -150,6 +151,7 @@ since!(since_4, Format::V4);
 since!(since_5, Format::V5);
 since!(since_6, Format::V6);
 since!(since_7, Format::V7);
+since!(since_8, Format::V8);
 
 fn write_since<T, S>(since: Format, value: &T, serializer: S) -> Result<S::Ok, S::Error>
 where

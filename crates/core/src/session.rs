@@ -313,7 +313,7 @@ pub struct Links {
     #[serde(with = "since_6")]
     pub tail_version: Option<u64>,
     /// The last head that it has heard of, whether or not it could store the block.
-    #[serde(with = "crate::format::since_7")]
+    #[serde(with = "crate::format::since_8")]
     pub remembered: Option<Head>,
 }
 
@@ -326,7 +326,7 @@ pub struct Reach {
     #[serde(with = "since_3")]
     pub is_for_keys_only: bool,
     /// The head, if a majority [remembers](Links::remembered) it.
-    #[serde(with = "crate::format::since_7")]
+    #[serde(with = "crate::format::since_8")]
     pub remembered: Option<Head>,
 }
 

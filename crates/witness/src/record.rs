@@ -37,6 +37,7 @@ pub struct Note {
     /// The last block with a write.
     pub written: Written,
     /// Where its last few cold starts went on from, newest first. Older disks know none of their branches.
+    #[serde(with = "kedge_core::format::since_8")]
     pub restarts: Vec<Written>,
     /// The era and the epoch of the last order or recovery.
     pub ordered: (u32, u64),

@@ -212,7 +212,7 @@ impl Node {
                 Some(opening) => self.bound_of_the_tail(opening),
                 None => self.tail().version(),
             },
-            remembered: (self.cx.view.format >= Format::V7).then_some(self.knowledge.stamp.head),
+            remembered: (self.cx.view.format >= Format::V8).then_some(self.knowledge.stamp.head),
         };
         let replica = self.replicas.best(self.cx.now);
         self.cx.tell_registry(replica, ToRegistry::Links(links));
@@ -295,7 +295,7 @@ impl Node {
         } else {
             company.prove(at);
             self.reaching.majority = Some((reach.seats, asked_at));
-            let remembered = match self.cx.view.format >= Format::V7 {
+            let remembered = match self.cx.view.format >= Format::V8 {
                 true => reach.remembered,
                 // No server tells. A majority that is in touch with the registry has most likely heard of the head.
                 false => Some(self.knowledge.stamp.head),

@@ -18,7 +18,7 @@ pub struct Loss {
     #[serde(with = "kedge_core::format::since_7")]
     pub missing: Option<Missing>,
     /// Whether every state to go on from lacks records. Their nodes may not have all between them.
-    #[serde(with = "kedge_core::format::since_7")]
+    #[serde(with = "kedge_core::format::since_8")]
     pub is_damaged: bool,
 }
 

@@ -1,6 +1,6 @@
-//! Reads the sentences that are all a registry sends at format 6. This file can go with that format.
+//! Reads the sentences that are all a registry sends below format 8. This file can go with format 7.
 //!
-//! Release 0.6.0's command looks for the same words, so [`grounds`](super::grounds) must keep them until then.
+//! The commands of 0.6.0 and 0.7.0 look for the same words, so [`grounds`](super::grounds) must keep them until then.
 
 use kedge_core::{ids::NodeId, view::View};
 

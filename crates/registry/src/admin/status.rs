@@ -83,8 +83,8 @@ pub struct Status {
     pub receipts: super::Receipts,
     #[serde(with = "kedge_core::format::since_7")]
     pub witnesses: WitnessReport,
-    /// See [`Self::awaited`], which also works at format 6.
-    #[serde(with = "kedge_core::format::since_7")]
+    /// See [`Self::awaited`], which also works below format 8.
+    #[serde(with = "kedge_core::format::since_8")]
     pub(crate) called: Option<Vec<NodeId>>,
 }
 
@@ -114,7 +114,7 @@ impl Status {
     pub(crate) fn awaiting(mut self, members: Vec<NodeId>) -> Self {
         if !members.is_empty() {
             self.blocked = Some(grounds::roll_call(&members));
-            self.called = Some(members).filter(|_| self.view.format >= Format::V7);
+            self.called = Some(members).filter(|_| self.view.format >= Format::V8);
         }
         self
     }

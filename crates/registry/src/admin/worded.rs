@@ -2,7 +2,7 @@
 
 use std::{fmt, ops::Deref};
 
-use kedge_core::format::{Format, since_7};
+use kedge_core::format::{Format, since_8};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -18,8 +18,8 @@ use super::{
 ))]
 pub struct Worded<T> {
     words: String,
-    /// Never below format 7.
-    #[serde(with = "since_7")]
+    /// Never below format 8.
+    #[serde(with = "since_8")]
     meaning: Option<Box<T>>,
 }
 
@@ -28,7 +28,7 @@ impl<T: fmt::Display> Worded<T> {
     pub fn new(meaning: T, format: Format) -> Self {
         Self {
             words: meaning.to_string(),
-            meaning: (format >= Format::V7).then(|| Box::new(meaning)),
+            meaning: (format >= Format::V8).then(|| Box::new(meaning)),
         }
     }
 }
@@ -101,18 +101,18 @@ mod tests {
         [Denial::NoAdmin, Denial::ForNow { why }]
     }
 
-    /// What arrives, if it is sent as release 0.6.0 sends it.
+    /// What arrives, if it is sent as release 0.7.0 sends it.
     fn as_a_string<T>(meaning: T) -> Worded<T>
     where
         T: fmt::Display + PartialEq + Serialize + for<'de> Deserialize<'de>,
     {
         let bytes = wire::encode(&meaning.to_string());
-        assert_eq!(wire::encode(&Worded::new(meaning, Format::V6)), bytes);
+        assert_eq!(wire::encode(&Worded::new(meaning, Format::V7)), bytes);
         wire::decode(&bytes).unwrap()
     }
 
     #[test]
-    fn at_format_6_only_the_words_travel_and_they_give_the_meaning() {
+    fn below_format_8_only_the_words_travel_and_they_give_the_meaning() {
         for it in obstacles() {
             assert_eq!(as_a_string(it.clone()).obstacle(), Some(it));
         }
@@ -124,12 +124,12 @@ mod tests {
     }
 
     #[test]
-    fn at_format_7_the_meaning_outlasts_other_words() {
+    fn at_format_8_the_meaning_outlasts_other_words() {
         fn reworded<T>(meaning: T) -> Worded<T>
         where
             T: fmt::Display + PartialEq + Serialize + for<'de> Deserialize<'de>,
         {
-            let mut sent = Worded::new(meaning, Format::V7);
+            let mut sent = Worded::new(meaning, Format::V8);
             sent.words = "for now, a later release says it otherwise".into();
             wire::decode(&wire::encode(&sent)).unwrap()
         }

@@ -10,6 +10,7 @@ use kedge_core::{
     branches::{Branch, Cause, Mark},
     custody::CustodyChange,
     ended::Ending,
+    format::Format,
     policy::PolicyChange,
     view::View,
     witnesses::{Edition, Witness, Witnesses},
@@ -110,6 +111,7 @@ impl State {
             Some(Written { block, version })
         };
         let restarts = view.branches.0.iter().rev().map_while(restart);
+        let restarts = restarts.filter(|_| self.view.format >= Format::V8);
         Some(Note {
             rank: it.rank,
             written: it.written?,

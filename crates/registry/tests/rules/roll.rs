@@ -44,7 +44,7 @@ fn a_power_cut_ends_once_every_member_has_answered_even_with_an_empty_disk() {
         let mut status = world.ask_status();
         assert!(Format::needed_by(&status) <= format);
         status.blocked = Some("advice that names nobody".into());
-        assert_eq!(status.awaited() == [node], format >= Format::V7);
+        assert_eq!(status.awaited() == [node], format >= Format::V8);
         world.nodes[2].view = None;
         world.reboot(2);
         world.await_anchors(3000);

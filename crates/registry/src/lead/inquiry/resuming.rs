@@ -686,7 +686,12 @@ impl Review<'_> {
                 .and_then(|it| it.checked_sub(version))
                 .filter(|&it| it > 0 && keeps != state.head),
         };
-        if self.terms().and_then(|it| it.told) == Some(loss) {
+        // Below format 8 only the words can tell of the damage.
+        let told = Loss {
+            is_damaged: is_damaged && state.view.format >= Format::V8,
+            ..loss
+        };
+        if self.terms().and_then(|it| it.told) == Some(told) {
             return Ok(());
         }
         Err(Wait {
@@ -697,7 +702,7 @@ impl Review<'_> {
                 self.losing_command()
             )
             .into(),
-            loss: Some(Box::new(loss)),
+            loss: Some(Box::new(told)),
         })
     }
 

@@ -20,8 +20,8 @@ pub(super) fn check_meaning(answer: &Answer, format: Format) {
         Answer::Refused(why) => why.denial().is_some(),
         _ => return,
     };
-    let has_meaning = Format::needed_by(answer) >= Format::V7;
-    assert_eq!(has_meaning, steers && format >= Format::V7, "{answer:?}");
+    let has_meaning = Format::needed_by(answer) >= Format::V8;
+    assert_eq!(has_meaning, steers && format >= Format::V8, "{answer:?}");
 }
 
 impl World {
