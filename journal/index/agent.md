@@ -17,6 +17,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [A secret's `ttl` aborted every node](../bugs/a-secrets-ttl-aborted-every-node.md) | 0.8.0 | current |
 | [The agent refused spellings that Vault takes](../bugs/vault-spellings-were-refused.md) | 0.7.0 | current |
 | [Vault clients with strict types could not log in](../bugs/typed-vault-clients-lacked-fields.md) | 0.7.0 | current |
 | [Three gaps at Vault's port](../bugs/three-gaps-at-vaults-port.md) | 0.7.0 | current |

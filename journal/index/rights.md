@@ -23,6 +23,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [A time's zone was dropped](../bugs/a-time-zone-was-dropped.md) | 0.8.0 | current |
 | [Three known issues of access that are limits](../bugs/three-limits-of-access.md) | 0.7.0 | current |
 | [Carrying out one issuer's proposal ended another's](../bugs/one-issuers-proposal-ended-anothers.md) | 0.7.0 | current |
 | [An issuer's key got "Done", and verified nothing](../bugs/listed-keys-that-verified-nothing.md) | 0.7.0 | current |

@@ -7,7 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
@@ -187,8 +187,7 @@ impl Health {
             warned.take_if(|at| !is_ending || at.elapsed() > BETWEEN_WARNINGS);
             if is_ending && warned.is_none() {
                 warned = Some(Instant::now());
-                let end =
-                    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(end_s));
+                let end = kedge_core::clock::spell_time(Duration::from_secs(end_s));
                 tracing::warn!(
                     "its certificate lasts only until {end}, and has not been renewed; replace it, as with `kedge app issue --renewable`"
                 );

@@ -1,11 +1,7 @@
 //! The `Kedge-Time` header, by which a plain client's derives need no confirm of their own, and a request's `Date`.
 
 use hyper::{HeaderMap, header::DATE};
-use kedge_core::error::Error;
-use time::{
-    OffsetDateTime,
-    format_description::well_known::{Rfc2822, Rfc3339},
-};
+use kedge_core::{clock, error::Error};
 
 use crate::invalid;
 
@@ -28,14 +24,8 @@ pub fn date_ms(headers: &HeaderMap) -> Result<Option<u64>, Error> {
     Ok(seconds.map(|it| 1000 * u64::from(it)))
 }
 
-/// RFC 9110 encourages reading the dates of e-mail too. `date -R` and the formatters of Python and Java write them,
-/// and Go's calls the zone `UTC`.
 fn parse_date(text: &str) -> Option<u32> {
-    let text = &text.replace(" UTC", " GMT");
-    let of_mail = || Some(OffsetDateTime::parse(text, &Rfc2822).ok()?.into());
-    let of_iso = || Some(OffsetDateTime::parse(text, &Rfc3339).ok()?.into());
-    let of_http = httpdate::parse_http_date(text).ok();
-    let time = of_http.or_else(of_mail).or_else(of_iso)?;
+    let time = clock::parse_date(text)?;
     let since_1970 = time.duration_since(std::time::UNIX_EPOCH).ok()?;
     since_1970.as_secs().try_into().ok()
 }

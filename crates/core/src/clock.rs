@@ -3,10 +3,13 @@
 //! Lifetimes end by cluster time, which hosts can mislead. A client's clock may veto an answer that rests on a
 //! lifetime, but never decides one: a slow client could then read what has expired, and a fast one steal a lock.
 
+mod text;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::text::*;
 use crate::error::{Code, Error, Reason};
 
 /// Cluster time that is at most this far behind the replicas' clocks is current.
@@ -107,21 +110,4 @@ pub fn in_doubt(what: &str) -> Error {
          try again, and if it lasts ask an admin to run `kedge time show`"
     );
     Error::new(Code::Unavailable, why)
-}
-
-/// A length of time as a person gives it, such as `7d`.
-pub fn parse_seconds(text: &str) -> Result<u32, String> {
-    let time = humantime::parse_duration(text.trim()).ok();
-    let seconds = time.filter(|it| it.subsec_nanos() == 0);
-    (seconds.and_then(|it| it.as_secs().try_into().ok())).ok_or_else(|| {
-        "give a time in whole seconds and under a century, such as 90s, 12h or 7d".into()
-    })
-}
-
-/// The reverse, in the largest unit that divides it.
-pub fn spell_seconds(seconds: u32) -> String {
-    let units = [(86_400, 'd'), (3600, 'h'), (60, 'm')].into_iter();
-    let mut units = units.filter(|(size, _)| seconds > 0 && seconds.is_multiple_of(*size));
-    let (size, unit) = units.next().unwrap_or((1, 's'));
-    format!("{}{unit}", seconds / size)
 }

@@ -4,12 +4,13 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
     sync::LazyLock,
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    clock::spell_time,
     crypto::Statement,
     guard::Guard,
     ids::{AppName, Hash, Nonce, PublicKey},
@@ -356,8 +357,8 @@ impl fmt::Display for Duty {
                 write!(f, "certify unrenewable clients of app {app}")?;
                 (limits.role.iter()).try_for_each(|role| write!(f, " with role {role}"))?;
                 limits.until_s.iter().try_for_each(|&end| {
-                    let end = UNIX_EPOCH + Duration::from_secs(end.into());
-                    write!(f, " that end by {}", humantime::format_rfc3339_seconds(end))
+                    let end = spell_time(Duration::from_secs(end.into()));
+                    write!(f, " that end by {end}")
                 })
             }
         }

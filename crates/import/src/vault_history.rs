@@ -48,13 +48,13 @@ pub struct Version {
 struct Time(Option<u32>);
 
 impl TryFrom<String> for Time {
-    type Error = humantime::TimestampError;
+    type Error = String;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
         if text.is_empty() {
             return Ok(Self(None));
         }
-        let since_epoch = humantime::parse_rfc3339(&text)?.duration_since(UNIX_EPOCH);
+        let since_epoch = kedge_core::clock::parse_time(&text)?.duration_since(UNIX_EPOCH);
         Ok(Self(Some(
             since_epoch
                 .unwrap_or_default()

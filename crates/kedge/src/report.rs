@@ -5,7 +5,7 @@ use std::{
     fmt::Display,
     io::{self, IsTerminal, Write},
     process::ExitCode,
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -98,10 +98,7 @@ pub fn examples(lines: &[String]) -> String {
 
 /// RFC 3339, to the second.
 pub fn timestamp(unix_ms: u64) -> String {
-    /// The formatter knows no year after 9999.
-    const LATEST_MS: u64 = 253_402_300_799_000;
-    let time = UNIX_EPOCH + Duration::from_millis(unix_ms.min(LATEST_MS));
-    humantime::format_rfc3339_seconds(time).to_string()
+    kedge_core::clock::spell_time(Duration::from_millis(unix_ms))
 }
 
 /// One word of a command that the user may paste into a shell.

@@ -1,6 +1,6 @@
 //! Vault's forms of answers and errors.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use hyper::{StatusCode, http::request::Parts};
 use kedge_api::{Response, render};
@@ -95,7 +95,7 @@ pub fn done() -> Response {
 
 /// A version that was stored without a time shows the start of 1970.
 pub fn time(seconds: u32) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds.into())).to_string()
+    kedge_core::clock::spell_time(Duration::from_secs(seconds.into()))
 }
 
 /// Not 404, which clients take for a missing secret and whose message they drop.

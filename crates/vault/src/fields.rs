@@ -137,11 +137,8 @@ impl Fields {
         let seconds = self.read(field, "a time such as 20m", |value| match value.as_str() {
             _ if is_blank(value) => Some(0),
             Some(text) if number(value).is_none() => {
-                let time = humantime::parse_duration(text).ok()?;
-                Some(
-                    time.as_secs()
-                        .saturating_add((time.subsec_nanos() > 0).into()),
-                )
+                let time = kedge_core::clock::parse_duration(text).ok()?;
+                Some(time.as_secs() + u64::from(time.subsec_nanos() > 0))
             }
             _ => number(value),
         });
@@ -231,4 +228,14 @@ fn a_form_is_read_as_vault_reads_it_or_refused() {
     assert_eq!(fields.take("pem").unwrap().get(), r#""abc \n""#);
     let numbers = ["0", "10", "010"].map(|it| number(&it.into()));
     assert_eq!(numbers, [Some(0), Some(10), None]);
+}
+
+#[test]
+fn a_time_too_long_to_count_is_refused() {
+    let seconds = |text: &str| {
+        let document = Document::from([("ttl".into(), to_raw_value(text).unwrap())]);
+        Fields(document).seconds("ttl").ok()
+    };
+    assert_eq!(seconds("1m 500ms"), Some(Some(61)));
+    assert_eq!(seconds("18446744073709551615s 1000000000ns"), None);
 }

@@ -130,7 +130,7 @@ fn time(text: &str) -> Option<SystemTime> {
     for (at, mark) in [(13, ':'), (11, ':'), (6, '-'), (4, '-')] {
         text.insert(at, mark);
     }
-    humantime::parse_rfc3339(&text).ok()
+    kedge_core::clock::parse_time(&text).ok()
 }
 
 #[test]

@@ -89,7 +89,8 @@ impl Errand {
                 )));
                 steps.spawn(hearing.clone().plead(address, line, took));
                 plead_at = began + DEADLINE;
-                (tap_at, dial_at, verdict_patience) = (plead_at, plead_at, 2 * verdict_patience);
+                (tap_at, dial_at, verdict_patience) =
+                    (plead_at, plead_at, DEADLINE.min(2 * verdict_patience));
             }
             if steps.is_empty() && connected.is_empty() && ways.is_empty() && !may_ask {
                 return Err(failure);
@@ -130,7 +131,9 @@ impl Errand {
                 () = sleep_until(began + DEADLINE) => return Err(failure),
                 (address, reached) = ways.next(credit, may_dial), if may_tap => match reached {
                     Ok((reached, round_trip)) => {
-                        dial_patience *= if steps.len() < AT_HOME { 1 } else { 2 };
+                        if steps.len() >= AT_HOME {
+                            dial_patience = DEADLINE.min(2 * dial_patience);
+                        }
                         dial_at = Instant::now() + 3 * round_trip + dial_patience;
                         let is_tapped = matches!(reached, Reached::Tapped(_));
                         if is_tapped {

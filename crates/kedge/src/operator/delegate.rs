@@ -149,10 +149,11 @@ impl Command {
 
 fn parse_end(text: &str) -> Result<u32> {
     let now = SystemTime::now();
-    let end = match humantime::parse_duration(text) {
+    let end = match kedge_core::clock::parse_duration(text) {
         Ok(span) => now.checked_add(span).context("that is too far off")?,
-        Err(_) => humantime::parse_rfc3339_weak(text)
-            .context("give a span such as 4h, or a time in UTC")?,
+        Err(_) => kedge_core::clock::parse_time_or_utc(text)
+            .ok()
+            .context("give a span such as 4h, or a time such as 2027-03-01T18:00:00Z")?,
     };
     ensure!(end > now, "that time has passed");
     let end_s = end.duration_since(SystemTime::UNIX_EPOCH)?.as_secs();

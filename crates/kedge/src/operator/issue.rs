@@ -46,7 +46,7 @@ pub struct Issue {
     #[arg(long, conflicts_with_all = ["write", "read_only"])]
     pub role: Option<RoleName>,
     /// Such as 12h or 30d [default: 90d]
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = kedge_core::clock::parse_duration)]
     pub lifetime: Option<Duration>,
     /// Certify the key of this signing request, and write only the certificate
     #[arg(long, value_name = "FILE")]

@@ -57,7 +57,7 @@ pub struct AddIssuer {
     #[arg(value_parser = naming::parse_mapping)]
     mappings: Vec<UriMapping>,
     /// Of the certificates that logins get, from 5s to 24h
-    #[arg(long, default_value = "1h", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1h", value_name = "TIME", value_parser = kedge_core::clock::parse_duration)]
     lifetime: Duration,
     /// Clients with a URI like this may replace its keys, with `kedge publish`
     #[arg(long, value_name = "PATTERN", value_parser = naming::parse_pattern)]

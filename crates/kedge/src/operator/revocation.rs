@@ -55,7 +55,7 @@ pub struct Revoke {
     // Saves 16 bytes for each entry in every server's view. Off, since too short a time lets a revoked client back in.
     // Use it for many clients whose certificates' end is known. See journal/revoking-without-a-new-term.md.
     /// Their last certificate expires within this time, such as 90d, and they get no new one. `app prune` then drops the entries [default: they stay]
-    #[arg(long, requires = "clients", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, requires = "clients", value_name = "TIME", value_parser = kedge_core::clock::parse_duration)]
     expires_within: Option<Duration>,
     /// Exit with 0 although this profile's folder has not issued these names. Nothing then checks their spelling
     #[arg(long, env = "KEDGE_ISSUED_ELSEWHERE", value_parser = clap::builder::FalseyValueParser::new())]
@@ -67,7 +67,7 @@ pub struct Restore {
     #[command(flatten)]
     target: Target,
     /// For a list whose names you lack: all that were revoked only between these times, as `admin log` prints them. Up to 125,000 at once
-    #[arg(long, conflicts_with = "clients", num_args = 2, value_names = ["FROM", "TO"], value_parser = humantime::parse_rfc3339_weak)]
+    #[arg(long, conflicts_with = "clients", num_args = 2, value_names = ["FROM", "TO"], value_parser = kedge_core::clock::parse_time_or_utc)]
     between: Vec<SystemTime>,
 }
 
@@ -76,7 +76,7 @@ pub struct Destroy {
     #[arg(value_name = "NAME")]
     app: AppName,
     /// How long the admins must wait before they can confirm it
-    #[arg(long, default_value = "7d", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "7d", value_name = "TIME", value_parser = kedge_core::clock::parse_duration)]
     wait: Duration,
     /// Destroy it now, once the wait is over
     #[arg(long, conflicts_with_all = ["wait", "cancel"])]

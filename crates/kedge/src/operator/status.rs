@@ -23,7 +23,7 @@ const IN_TRANSIT: Duration = Duration::from_millis(500);
 #[derive(Args)]
 pub struct Status {
     /// Wait up to this long, such as 5m, for the cluster to be safe, and fail if it is not
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = kedge_core::clock::parse_duration)]
     wait: Option<Duration>,
 }
 

@@ -23,7 +23,7 @@ pub enum Command {
     /// Let Vault's clients log in at key nodes with an issuer's tokens, or change the terms
     Open {
         /// Of the tokens that logins get, from 5s to 1h [default: as it is, or else 15m]
-        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "TIME", value_parser = kedge_core::clock::parse_duration)]
         lifetime: Option<Duration>,
         /// As for `kedge agent`. Repeat for several [default: as they are, or else secret/ and transit/]
         #[arg(long = "mount", value_name = "PATH=ENGINE[:FOLDER]")]

@@ -61,7 +61,7 @@ pub enum Command {
     Destroy {
         name: String,
         /// At least the app's --min-destroy-wait [default: 7d, or that if it is longer]
-        #[arg(long, group = "step", value_name = "TIME", value_parser = humantime::parse_duration)]
+        #[arg(long, group = "step", value_name = "TIME", value_parser = kedge_core::clock::parse_duration)]
         wait: Option<Duration>,
         #[arg(long, group = "step")]
         confirm: bool,

@@ -87,7 +87,8 @@ impl Opener {
                 biased;
                 told = told => told?,
                 () = sleep_until(repeat_at), if !pause.is_zero() => {
-                    self.repeat = Some((Instant::now() + 2 * pause, 2 * pause));
+                    let pause = kedge_core::limits::DEADLINE.min(2 * pause);
+                    self.repeat = Some((Instant::now() + pause, pause));
                     Some(Told::Repeat)
                 }
             };

@@ -621,11 +621,11 @@ impl Cursor {
 }
 
 pub(super) fn parse_since(text: &str) -> Result<u64> {
-    let time = match humantime::parse_duration(text) {
+    let time = match kedge_core::clock::parse_duration(text) {
         Ok(age) => SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH),
-        Err(_) => humantime::parse_rfc3339_weak(text.trim()).context(
-            "expected a time in UTC such as 2027-01-05T00:00:00Z, or an age such as 24h",
-        )?,
+        Err(_) => kedge_core::clock::parse_time_or_utc(text)
+            .ok()
+            .context("expected a time such as 2027-01-05T00:00:00Z, or an age such as 24h")?,
     };
     let since = time.duration_since(UNIX_EPOCH).unwrap_or_default();
     Ok(since.as_millis().try_into()?)

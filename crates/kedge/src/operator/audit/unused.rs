@@ -5,13 +5,13 @@ use std::{
     fs::File,
     io::{BufRead, BufReader, stdin},
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use kedge_client::{Listed, Profile, patiently};
-use kedge_core::ids::AppName;
+use kedge_core::{clock, ids::AppName};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -209,8 +209,8 @@ impl Uses {
 
     /// `None` for a gap, which has no time.
     fn note(&mut self, line: Line, app: &AppName, shared: &str) -> Option<()> {
-        let time = humantime::parse_rfc3339_weak(&line.time?).ok()?;
-        let time = humantime::format_rfc3339_seconds(time).to_string();
+        let time = clock::parse_time_or_utc(&line.time?).ok()?;
+        let time = clock::spell_time(time.duration_since(UNIX_EPOCH).ok()?);
         // The registry's word on a node is no record of that node's.
         if let Some(node) = line.node.filter(|_| !line.event.starts_with("node_")) {
             let latest = self.nodes.entry(node).or_default();

@@ -431,8 +431,7 @@ fn says_absent(body: &[u8]) -> bool {
 fn retry_after(headers: &HeaderMap) -> Option<Duration> {
     let text = headers.get(RETRY_AFTER)?.to_str().ok()?;
     let until = || {
-        httpdate::parse_http_date(text)
-            .ok()?
+        kedge_core::clock::parse_date(text)?
             .duration_since(SystemTime::now())
             .ok()
     };

@@ -411,11 +411,11 @@ fn parse_time(text: &str) -> Result<u32> {
     let time = if let Ok(seconds) = text.parse::<u32>() {
         // Nobody means 1970 by `--to 30`.
         (seconds >= 1_000_000_000).then(|| Duration::from_secs(seconds.into()))
-    } else if let Ok(ago) = humantime::parse_duration(text.trim_end_matches(" ago")) {
+    } else if let Ok(ago) = kedge_core::clock::parse_duration(text.trim_end_matches(" ago")) {
         now().checked_sub(ago)
     } else {
-        // The weak form would take a time without a zone for UTC.
-        let time = humantime::parse_rfc3339(text).ok();
+        // A time that names no zone may be a local one.
+        let time = kedge_core::clock::parse_time(text).ok();
         time.and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok())
     };
     let time = time.context(how)?;
@@ -429,13 +429,17 @@ fn parse_time(text: &str) -> Result<u32> {
 #[test]
 fn a_time_is_never_guessed_at() {
     assert_eq!(parse_time("2020-01-01T00:00:00Z").unwrap(), 1_577_836_800);
+    assert_eq!(
+        parse_time("2020-01-01T02:00:00+02:00").unwrap(),
+        1_577_836_800
+    );
     assert_eq!(parse_time(" 1577836800\r").unwrap(), 1_577_836_800);
     assert!(u64::from(parse_time("20m ago").unwrap()).abs_diff(now().as_secs() - 1200) < 100);
     for unclear in [
         "30",
         "",
         "2020-01-01 00:00:00",
-        "2020-01-01T00:00:00+02:00",
+        "2020-01-01T00:00:00+02",
         "2100-01-01T00:00:00Z",
     ] {
         assert!(parse_time(unclear).is_err(), "{unclear}");
