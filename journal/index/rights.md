@@ -23,7 +23,9 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [One group kept a person from what another gave](../bugs/one-group-hid-what-another-gave.md) | 0.8.0 | current |
 | [A time's zone was dropped](../bugs/a-time-zone-was-dropped.md) | 0.8.0 | current |
+| [A team's file changed another team's clients](../bugs/a-teams-file-changed-anothers-clients.md) | 0.8.0 | current |
 | [Three known issues of access that are limits](../bugs/three-limits-of-access.md) | 0.7.0 | current |
 | [Carrying out one issuer's proposal ended another's](../bugs/one-issuers-proposal-ended-anothers.md) | 0.7.0 | current |
 | [An issuer's key got "Done", and verified nothing](../bugs/listed-keys-that-verified-nothing.md) | 0.7.0 | current |

@@ -126,6 +126,18 @@ def test_a_teams_file_changes_only_that_teams_mappings(issuer, apps, tmp_path):
     assert apply()[0] == 0 and issuer.mappings() == [theirs, wide]
 
 
+def test_a_teams_file_takes_no_pod_of_an_app_that_is_revoked(issuer, apps, tmp_path):
+    shop, bill = apps
+    issuer.trust("{app}/*")
+    issuer.must("app", "revoke", bill)
+    mapping = f"oidc://{issuer.name}/{bill}/*,app={shop}"
+    text = f"[apps.{shop}]\n[cas.{issuer.name}]\nmappings = ['{mapping}']"
+    (tmp_path / "shop.toml").write_text(text)
+    code, said = issuer.run("policy", "apply", "--yes", "shop.toml")
+    assert code == 1 and "could never match" in said
+    assert issuer.mappings() == ["{app}/*"]
+
+
 def test_refused_logins_show_until_a_keeper_fetches_the_new_key(issuer, apps, tmp_path):
     shop, keeper = apps[0], tmp_path / "keeper.toml"
     issuer.must(

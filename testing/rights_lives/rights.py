@@ -70,19 +70,29 @@ def mapped(model: Model, who: Token) -> Verdict | None:
     return by_mapping(model, who.issuer, who.key, who.uri, [], named=who.named)
 
 
+def gives_any(model: Model, it: Verdict) -> bool:
+    role = it.access.partition("role=")[2]
+    is_live = model.apps.get(it.app or "") == "live"
+    return is_live and (not role or (it.app, role) in model.roles)
+
+
 def has_several_apps(model: Model, who: Token) -> bool:
-    apps = {it.app for one in who.as_each() if (it := mapped(model, one))}
-    return len(apps & model.apps.keys()) > 1
+    each = [it for one in who.as_each() if (it := mapped(model, one))]
+    live = [it for it in each if model.apps.get(it.app or "") == "live"]
+    return (
+        len({it.app for it in [it for it in live if gives_any(model, it)] or live}) > 1
+    )
 
 
 def chosen(model: Model, who: Token) -> Token:
     """With the element of its list that a login gives it."""
 
-    def rank(one: Token) -> tuple[bool, bool, bool, int]:
+    def rank(one: Token) -> tuple[int, ...]:
         if not (it := mapped(model, one)):
-            return True, True, True, len(model.listings[who.issuer].mappings)
-        has_role = it.access.startswith("role=")
-        return it.app not in model.apps, it.access != "write", has_role, it.place
+            return (2,)
+        is_live = model.apps.get(it.app or "") == "live"
+        narrower = it.access != "write", it.access.startswith("role=")
+        return not is_live, not gives_any(model, it), *narrower, it.place
 
     return min(who.as_each(), key=rank)
 
@@ -206,7 +216,7 @@ def with_team(old: Texts, apps: set[str], own: Texts) -> Texts:
         return all(a == b or {a, b} & {"*", "{app}", "{role}"} for a, b in pairs)
 
     def stays(mapping: str) -> bool:
-        return app(mapping) not in apps and (bool(app(mapping)) or mapping not in own)
+        return app(mapping) not in apps
 
     def place_of(new: str) -> int:
         narrowed = [
@@ -219,7 +229,7 @@ def with_team(old: Texts, apps: set[str], own: Texts) -> Texts:
         same = [new] * (new in old) + [
             it for it in narrowed if pattern(it) == pattern(new)
         ]
-        wide = [it for it in old if not app(it) and overlap(it, new) and stays(it)]
+        wide = [it for it in old if not app(it) and overlap(it, new) and it not in own]
         # In these URIs, an app's name is open wherever a mapping to one app has it, or is that app's.
         wide = [
             it
@@ -231,7 +241,8 @@ def with_team(old: Texts, apps: set[str], own: Texts) -> Texts:
     placed, latest = list[tuple[int, str]](), len(old)
     for new in reversed([it for it in own if app(it) in (None, *apps)]):
         latest = min(latest, place_of(new))
-        placed.insert(0, (latest, new))
+        if not stays(new):
+            placed.insert(0, (latest, new))
     placed += [it for it in enumerate(old) if stays(it[1])]
     return tuple(it[1] for it in sorted(placed, key=lambda it: it[0]))
 

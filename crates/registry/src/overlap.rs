@@ -114,7 +114,7 @@ pub fn other_way_in(policy: &Policy, id: &Hash) -> Option<String> {
 }
 
 /// Whether `ca` takes some certificates that `other` does, and may decide for them.
-pub(crate) fn shadows(ca: &ClientCa, other: &ClientCa) -> bool {
+pub fn shadows(ca: &ClientCa, other: &ClientCa) -> bool {
     let anchors = Anchor::all_of(ca);
     let is_above = |its: &Anchor<'_>| anchors.iter().any(|own| own.overlap_with(its).is_some());
     ca.der != other.der && other.tokens().is_none() && Anchor::all_of(other).iter().any(is_above)

@@ -15,7 +15,7 @@ use kedge_core::{
     login::{Envelope, Petition, Plea, Ruling, Verdict},
     mounts::Mounts,
     policy::{
-        ClientCa, ClientId, ClientUri, Expiry, Named, PolicyChange, Scope, Standing, Subject,
+        ClientCa, ClientId, ClientUri, Expiry, Named, PolicyChange, Role, Scope, Standing, Subject,
         Tokens, UriMapping, VaultTerms,
     },
     trust::{RegistryRoot, TrustRoot},
@@ -387,13 +387,22 @@ fn no_element_of_a_list_keeps_its_holder_from_what_another_gives() {
         role: role.parse().ok(),
         ..mapping(group, "pay")
     };
-    let scene = Scene::new(vec![
+    let mut scene = Scene::new(vec![
+        given("gone", false, "gone"),
         given("a", false, "few"),
         given("b", false, "more"),
         given("c", false, ""),
         given("d", true, ""),
         mapping("e", "ops"),
     ]);
+    for role in ["few", "more"] {
+        let [app, role] = ["pay", role].map(|it| it.parse().unwrap());
+        scene.change(PolicyChange::Role(
+            app,
+            role,
+            Some(Role(Default::default())),
+        ));
+    }
     let access = |groups: Value, role| {
         let algorithms =
             rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms;
@@ -406,9 +415,16 @@ fn no_element_of_a_list_keeps_its_holder_from_what_another_gives() {
     assert_eq!(access(json!(["a", "c"]), ""), "read");
     assert_eq!(access(json!(["b", "a"]), ""), "role=few");
     assert_eq!(access(json!(["a", "b", "c"]), "more"), "role=more");
+    assert_eq!(access(json!(["gone", "b"]), ""), "role=more");
+    let odd = json!(["", null, 0.5, {}, ["d"], "x".repeat(3000), "c"]);
+    assert_eq!(access(odd, ""), "read");
+    assert_eq!(scene.log_in(json!(["", null]), None), Err(Code::Forbidden));
+    assert_eq!(scene.log_in(json!(["gone", "e"]), None), Ok("ops".into()));
     assert_eq!(scene.log_in(json!(["a", "e"]), None), Err(Code::Forbidden));
     assert_eq!(
         scene.log_in(json!(["a", "e"]), Some("ops")),
         Ok("ops".into())
     );
+    scene.set_revoked(Subject::App("pay".parse().unwrap()), true);
+    assert_eq!(scene.log_in(json!(["a", "e"]), None), Ok("ops".into()));
 }

@@ -73,13 +73,20 @@ impl Tokens {
         issuer: &CaName,
         segments_of: impl Fn(&str) -> Result<Vec<String>, String>,
     ) -> Result<Vec<String>, String> {
+        self.at_most(MAX_URIS_A_TOKEN, issuer, segments_of)
+    }
+
+    pub(super) fn at_most(
+        &self,
+        most: usize,
+        issuer: &CaName,
+        segments_of: impl Fn(&str) -> Result<Vec<String>, String>,
+    ) -> Result<Vec<String>, String> {
         let mut uris = vec![uri_prefix(issuer)];
         for claim in &self.claims {
             let segments = segments_of(claim)?;
-            if uris.len() * segments.len() > MAX_URIS_A_TOKEN {
-                return Err(format!(
-                    "the token's lists give it over {MAX_URIS_A_TOKEN} names"
-                ));
+            if uris.len() * segments.len() > most {
+                return Err(format!("the token's lists give it over {most} names"));
             }
             let longer =
                 |uri: &String| Vec::from_iter(segments.iter().map(|it| format!("{uri}/{it}")));

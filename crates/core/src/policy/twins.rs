@@ -8,6 +8,9 @@ use crate::{
     ids::Hash,
 };
 
+/// More than one list of a token can have.
+const MAX_OTHER_NAMES: usize = 8192;
+
 impl Policy {
     /// † Refuses a client of CA `hash` that is revoked under another listing of its issuer.
     /// `own` has more names that it goes by, and `segments_of` is as for [`Tokens::uris`].
@@ -20,9 +23,13 @@ impl Policy {
         let Some(revoked) = self.revoked_clients.get(&Scope::Uris) else {
             return Ok(());
         };
-        let twins = self.twins_of(hash);
-        let others = twins
-            .flat_map(|(twin, tokens)| tokens.uris(&twin.name, &segments_of).unwrap_or_default());
+        let mut others = Vec::new();
+        for (twin, tokens) in self.twins_of(hash) {
+            // A token that lacks one of a listing's claims has no name under it.
+            let segments_of = |claim: &str| Ok(segments_of(claim).unwrap_or_default());
+            let uris = tokens.at_most(MAX_OTHER_NAMES, &twin.name, segments_of);
+            others.extend(uris.map_err(|why| Error::new(Code::Forbidden, why))?);
+        }
         let mut uris = own.iter().cloned().chain(others);
         match uris.find(|uri| revoked.contains(ClientId::of(uri))) {
             Some(uri) => Err(Error::new(

@@ -22,6 +22,7 @@ mod held_orders;
 mod joining;
 mod keeping;
 mod losses;
+mod mappings;
 mod minimum;
 mod orders;
 mod papers;

@@ -39,8 +39,7 @@ impl Login {
         let (uris, anchor, claims) =
             tokens::verify(token, named, terms, time_ms).map_err(forbid)?;
         let mut callers = Vec::new();
-        for uri in &uris {
-            let uri = ClientUri::parse(uri).map_err(forbid)?;
+        for uri in uris.iter().flat_map(|it| ClientUri::parse(it)) {
             let place = ca.uris.mappings().deciding(uri.name, app);
             callers.extend(place.zip(Caller::naming(app, hash, ca, uri)));
         }
@@ -54,6 +53,9 @@ impl Login {
                     ""
                 },
             );
+            if let Err(why) = ClientUri::parse(uri) {
+                return forbid(why);
+            }
             let choices = uris
                 .iter()
                 .any(|it| ca.uris.mappings().choices(it).next().is_some());
@@ -97,11 +99,19 @@ fn choose(
     (app, role): (Option<&AppName>, Option<&RoleName>),
     policy: &Policy,
 ) -> Result<Option<Caller>, Error> {
-    let is_meant =
-        |it: &Caller| app.map_or(policy.apps.contains_key(&it.app), |app| *app == it.app);
+    let live = |it: &Caller| policy.apps.get(&it.app).filter(|it| !it.revoked);
+    let is_meant = |it: &Caller| app.map_or(live(it).is_some(), |app| *app == it.app);
     // Otherwise the first will be refused, with its reason.
     if callers.iter().any(|it| is_meant(&it.1)) {
         callers.retain(|it| is_meant(&it.1));
+        let gives_any = |it: &Caller| {
+            (it.role.as_ref())
+                .is_none_or(|role| live(it).is_some_and(|it| it.roles.contains_key(role)))
+        };
+        // † A role that does not exist gives nothing, and so must hide nothing.
+        if callers.iter().any(|it| gives_any(&it.1)) {
+            callers.retain(|it| gives_any(&it.1));
+        }
         let first = &callers[0].1.app;
         // † A mapping for one of its groups would move it to another app's secrets, under the same names.
         if let Some((_, other)) = callers.iter().find(|it| it.1.app != *first) {

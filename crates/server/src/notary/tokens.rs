@@ -52,15 +52,19 @@ pub fn verify(
     Ok((uris, key, claims))
 }
 
-/// A claim's values as a URI has them. There is at least one.
+/// A claim's values as a URI has them. There is at least one. A list's elements that can be no segment are passed over.
 pub(super) fn segments_of(claims: &Value, name: &str) -> Result<Vec<String>, String> {
     let claim = match name.starts_with('/') {
         true => claims.pointer(name),
         false => claims.get(name),
     };
     match claim {
-        Some(Value::Array(list)) if !list.is_empty() => {
-            list.iter().map(|it| segment_of(Some(it), name)).collect()
+        Some(Value::Array(list)) => {
+            let segments = Vec::from_iter(list.iter().flat_map(|it| segment_of(Some(it), name)));
+            match segments.is_empty() {
+                true => segment_of(list.first(), name).map(|it| vec![it]),
+                false => Ok(segments),
+            }
         }
         claim => Ok(vec![segment_of(claim, name)?]),
     }

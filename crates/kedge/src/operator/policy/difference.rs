@@ -16,6 +16,7 @@ use kedge_registry::admin::{Action, Setting, Settings};
 use serde_json::json;
 use toml::Spanned;
 
+use super::team::Team;
 use crate::{
     exit,
     operator::{
@@ -66,9 +67,9 @@ impl Difference {
                 _ => {}
             }
         }
-        let team = Some(&listed).filter(|it| !it.is_empty() && !difference.left_out.is_empty());
+        let team = Team::of(listed, policy);
         for (id, entry) in &file.cas {
-            difference.compare_mappings(id, entry, team, view)?;
+            difference.compare_mappings(id, entry, team.as_ref(), view)?;
         }
         difference.judge(view)?;
         Ok(difference)
@@ -254,12 +255,11 @@ impl Difference {
         Ok(())
     }
 
-    /// `team` has the file's apps, if those are some but not all.
     fn compare_mappings(
         &mut self,
         id: &Spanned<String>,
         entry: &CaEntry,
-        team: Option<&BTreeSet<&AppName>>,
+        team: Option<&Team<'_>>,
         view: &View,
     ) -> Result<(), Mistake> {
         let policy = &view.policy;
@@ -287,9 +287,10 @@ impl Difference {
         })?;
         let (own, old) = (Mappings::from(mappings), now.uris.mappings());
         let mappings = match team {
-            Some(apps) => self.among_other_teams(&own, entry, apps, old)?,
+            Some(team) => team.list(id, &own, entry, now)?,
             None => own.clone(),
         };
+        (self.other_mappings).extend(mappings.without(&own).iter().map(ToString::to_string));
         for (place, mapping) in mappings.iter().enumerate() {
             check_in_list(&mappings, place, Some(old), view.format).map_err(|why| {
                 match own.position(mapping) {
@@ -307,46 +308,6 @@ impl Difference {
             self.add(id, Setting::Mappings(hash, mappings));
         }
         Ok(())
-    }
-
-    fn among_other_teams(
-        &mut self,
-        own: &Mappings,
-        entry: &CaEntry,
-        apps: &BTreeSet<&AppName>,
-        old: &Mappings,
-    ) -> Result<Mappings, Mistake> {
-        let mistake = |index: usize, why| Mistake::new(&entry.mappings[index], why);
-        for (index, mapping) in own.iter().enumerate().filter(|it| !old.contains(it.1)) {
-            let why = match &mapping.app {
-                Some(app) if apps.contains(app) => continue,
-                Some(app) => format!("it has no [apps.{app}]"),
-                None => {
-                    "one with {app} is every app's; give it in a file that names every app, or none"
-                        .into()
-                }
-            };
-            return Err(mistake(
-                index,
-                format!("a file changes only its own apps' mappings, and {why}"),
-            ));
-        }
-        let places = Vec::from_iter(
-            (0..own.len()).filter(|at| own[*at].app.as_ref().is_none_or(|it| apps.contains(it))),
-        );
-        let mine = Mappings::from_iter(places.iter().map(|at| own[*at].clone()));
-        let others = BTreeSet::from_iter(self.left_out.iter().map(String::as_str));
-        let all = old
-            .with_team((apps, &others), &mine)
-            .map_err(|(index, theirs)| {
-                mistake(
-                    places[index],
-                    format!("it would take clients from {theirs}, which is not this file's"),
-                )
-            })?;
-        self.other_mappings
-            .extend(all.without(own).iter().map(ToString::to_string));
-        Ok(all)
     }
 }
 

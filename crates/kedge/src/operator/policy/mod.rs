@@ -1,6 +1,7 @@
 //! `kedge policy`: many apps' settings as one file, and its `difference` from the cluster as one proposal.
 
 mod difference;
+mod team;
 
 use std::path::PathBuf;
 

@@ -31,6 +31,7 @@ impl Planner<'_> {
         self.about(format!("ca {hash}"));
         self.rests_on((now, policy.standings.get(&subject)), changes);
         self.rests_on_kin(new);
+        self.rests_on_apps_passed_over(new);
         (self.plan.topics).extend(self.state.topics_of_keys(new, false));
         self.takes_away(now.into_iter().flat_map(|now| losses(now, new)));
         self.takes_away(is_revoked.then(|| format!("the revocation of {subject}")));
@@ -67,6 +68,26 @@ impl Planner<'_> {
         }
         steps.push(Step::Set(self.state.listing(new.clone())));
         self.within_limits(steps)
+    }
+
+    /// † A mapping for a namespace that was nobody's when it was proposed must not take the clients of an app that is made meanwhile.
+    fn rests_on_apps_passed_over(&mut self, new: &ClientCa) {
+        let is_in_basis = self.view.format >= Format::V8;
+        let now = self.policy.client_cas.get(&Hash::of_bytes(&new.der));
+        let Some(now) = now.filter(|_| is_in_basis || self.is_preview) else {
+            return;
+        };
+        let mappings = new.uris.mappings();
+        let mut passed = mappings.apps_passed_over(now.uris.mappings());
+        passed.retain(|it| self.policy.apps.contains_key(&it.0));
+        if is_in_basis && !passed.is_empty() {
+            let outlook = &self.plan.outlook;
+            self.rests_on((outlook.basis, &passed), outlook.changes);
+        }
+        self.takes_away(
+            (passed.iter())
+                .map(|(app, at)| format!("app {app}'s clients that match {}", mappings[*at])),
+        );
     }
 
     /// A client that two listings take goes by only one's mappings.
@@ -178,6 +199,7 @@ impl Planner<'_> {
         })?;
         let mut new = ClientCa::clone(now);
         new.uris = uris;
+        self.rests_on_apps_passed_over(&new);
         self.takes_away([now].into_iter().flat_map(|now| losses(now, &new)));
         self.note_shadows(&new);
         self.note_revoked_roots(&new);
@@ -220,10 +242,17 @@ fn losses<'a>(now: &'a ClientCa, new: &'a ClientCa) -> impl Iterator<Item = Stri
     let former = keeper(now).filter(|_| keeper(now) != keeper(new));
     lost.extend(former.map(|it| format!("the keeper {it}")));
     lost.extend((now.renews() && !new.renews()).then(|| "every renewed certificate".into()));
-    (lists
-        .into_iter()
-        .flat_map(|(old, new)| lost_mappings(old, new)))
-    .chain(lost)
+    let of_lists = |(old, new)| lost_mappings(old, new).chain(moved_clients(old, new));
+    lists.into_iter().flat_map(of_lists).chain(lost)
+}
+
+/// The clients of a mapping that is gone go by the next match, which may be another app's.
+fn moved_clients<'a>(old: &'a Mappings, new: &'a Mappings) -> impl Iterator<Item = String> {
+    let gone = old.iter().filter(|it| !new.contains(it));
+    gone.flat_map(|gone| {
+        let heirs = new.heirs_of(gone);
+        heirs.map(move |it| format!("the app of the clients of {gone}, where {it} would match"))
+    })
 }
 
 fn lost_mappings<'a>(old: &'a Mappings, new: &'a Mappings) -> impl Iterator<Item = String> {

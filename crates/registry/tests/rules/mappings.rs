@@ -1,0 +1,67 @@
+//! What an order for a CA's mappings does to other apps' clients.
+
+use kedge_core::{
+    ids::Hash,
+    policy::{ClientCa, Mappings, UriMapping, UriScheme},
+};
+use kedge_registry::admin::*;
+
+use crate::{
+    orders::create,
+    proposals::{propose, refusal},
+    world::World,
+};
+
+/// Each is `PATTERN=APP`, or a pattern with `{app}`.
+pub fn list(text: &str) -> Mappings {
+    let mapping = |text: &str| {
+        let (pattern, app) = text.split_once('=').unwrap_or((text, ""));
+        UriMapping {
+            is_choice: false,
+            pattern: format!("x://{pattern}"),
+            app: app.parse().ok(),
+            may_write: false,
+            role: None,
+        }
+    };
+    text.split_whitespace().map(mapping).collect()
+}
+
+fn adding(text: &str) -> Action {
+    Action::AddClientCa(ClientCa::new(b"ca".into(), UriScheme::Mapped(list(text))))
+}
+
+fn applying(text: &str) -> Action {
+    let setting = Setting::Mappings(Hash::of_bytes(b"ca"), list(text));
+    Action::ApplyPolicy(Settings::new(&[setting]))
+}
+
+#[test]
+fn a_proposal_takes_no_client_of_an_app_that_was_made_while_it_waited() {
+    for order in [applying, adding] {
+        let mut world = World::serving(3);
+        world.must(create(&["shop"]));
+        world.must(adding("{app}/*"));
+        let [stale, other] =
+            ["bill/*=shop {app}/*", "test/*=shop {app}/*"].map(|it| propose(&mut world, order(it)));
+        world.must(create(&["bill"]));
+        assert_eq!(refusal(&mut world, &stale).unwrap(), CHANGED_SINCE);
+        assert_eq!(refusal(&mut world, &other), None);
+    }
+}
+
+#[test]
+fn a_plan_names_the_clients_that_would_change_their_app() {
+    let mut world = World::serving(3);
+    world.must(create(&["shop", "bill"]));
+    world.must(adding("shop/api=shop ci/deploy=shop ci/*=bill {app}/*"));
+    let lost = applying("bill/*=shop ci/*=bill {app}/*").outlook(&world.view());
+    let moves = |it: &&String| it.contains("clients");
+    assert_eq!(
+        Vec::from_iter(lost.takes_away.iter().filter(moves)),
+        [
+            "app bill's clients that match x://bill/*,app=shop",
+            "the app of the clients of x://ci/deploy,app=shop, where x://ci/*,app=bill would match"
+        ]
+    );
+}
