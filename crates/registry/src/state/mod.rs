@@ -28,6 +28,7 @@ mod shares;
 mod silent;
 mod slots;
 mod tenures;
+mod terms;
 mod time;
 mod witnessed;
 mod words;
@@ -64,6 +65,7 @@ pub(crate) use orders::{SignedOrder, check_nodes};
 use records::{RecordIndex, Volumes};
 pub(crate) use recovery::{Adoption, NewBranch, NewMember, Onset, Recovery, Resumption};
 use serde::{Deserialize, Serialize};
+pub(crate) use terms::Advance;
 pub(crate) use witnessed::{Footing, WitnessStep};
 pub(crate) use words::keep_foreign_revocations;
 
@@ -387,8 +389,10 @@ impl StateMachine for State {
 
     fn apply(&mut self, command: &[u8]) -> Self::Output {
         let foreseen = cfg!(debug_assertions).then(|| self.horizon_after(command));
-        let command = wire::decode(command);
+        let command = wire::decode::<Command>(command);
         self.broken |= command.is_err();
+        let keeps_note = |it: &Command| cfg!(debug_assertions) && !it.terms().alters_note;
+        let note = (command.as_ref().is_ok_and(keeps_note)).then(|| self.note());
         let before = (self.view.epoch, self.time_ms == 0);
         let decided = self.execute(command.ok().filter(|_| !self.broken)?);
         self.close_batch();
@@ -401,6 +405,14 @@ impl StateMachine for State {
                 self.horizon().is_some_and(|it| it.widened(bound) == bound)
             })
         );
+        debug_assert!(
+            note.flatten()
+                .zip(self.note())
+                .is_none_or(|(mut old, new)| {
+                    (old.rank, old.written) = (new.rank, new.written);
+                    old == new
+                })
+        );
         decided
     }
 
@@ -408,14 +420,8 @@ impl StateMachine for State {
         self.enter(position);
     }
 
-    /// These take no process's seat, except that an anchor may complete a removal.
     fn is_routine(command: &[u8]) -> bool {
-        use Command::{Anchor, AuditHeads, Carry, EndTokens, Term, Time};
-        let command = wire::decode(command);
-        matches!(
-            command,
-            Ok(Anchor(..) | Carry(_) | Term { .. } | Time(_) | AuditHeads(_) | EndTokens(_))
-        )
+        wire::decode::<Command>(command).is_ok_and(|it| it.terms().is_routine)
     }
 
     fn horizon(&self) -> Option<Horizon> {
@@ -428,18 +434,7 @@ impl StateMachine for State {
     }
 
     fn horizon_after(&self, command: &[u8]) -> Option<Horizon> {
-        let mut bound = self.horizon()?;
-        let mut reach = |head: Head| bound.height = bound.height.max(head.height);
-        match wire::decode(command).ok()? {
-            // † It can end a removal.
-            Command::Anchor(_, anchor) if self.may_change_slots(&anchor.storers) => return None,
-            Command::Anchor(_, anchor) => reach(anchor.head),
-            Command::Carry(carry) => carry.blocks.iter().for_each(|it| reach(it.head)),
-            Command::Time(time_ms) => bound.time_ms = bound.time_ms.max(time_ms),
-            Command::Term { .. } | Command::AuditHeads(_) => {}
-            _ => return None,
-        }
-        Some(bound)
+        self.widen(self.horizon()?, &wire::decode(command).ok()?)
     }
 
     fn knows_duty(&self) -> bool {

@@ -6,7 +6,7 @@ use kedge_consensus::Position;
 use kedge_core::branches::Mark;
 use kedge_witness::Written;
 
-use crate::state::{Command, State};
+use crate::state::{Advance, Command, State};
 
 #[derive(Default)]
 pub(crate) struct Forecast {
@@ -25,18 +25,14 @@ struct Batch {
 
 impl Forecast {
     pub fn note_proposal(&mut self, state: &State, command: &Command) {
-        let (term, head, version) = match command {
-            Command::Anchor(_, it) => (it.term, Some(it.head), it.version),
-            Command::Carry(it) => (it.term, it.blocks.last().map(|it| it.head), it.version),
-            Command::Order(_)
-            | Command::Generation(..)
-            | Command::Witness(_)
-            | Command::Gap(_)
-            | Command::Resume(_) => {
-                self.queued.get_or_insert_default().has_order = true;
-                return;
-            }
-            _ => return,
+        let terms = command.terms();
+        if terms.alters_note {
+            self.queued.get_or_insert_default().has_order = true;
+        }
+        let (term, head, version) = match terms.advance {
+            Advance::Anchor(it) => (it.term, Some(it.head), it.version),
+            Advance::Carry(it) => (it.term, it.blocks.last().map(|it| it.head), it.version),
+            Advance::Nothing | Advance::Time(_) | Advance::Unknown => return,
         };
         if let Some((head, version)) = head.zip(version) {
             let block = Mark {
