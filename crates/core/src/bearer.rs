@@ -155,7 +155,10 @@ impl View {
         let opened = self.policy.standings.get(&Subject::VaultPort);
         // † A recovery may forget which tokens have ended, and a corrected time would prolong them.
         let past = (opened, self.era, &self.policy.time_corrections);
-        Some(Hash::of("kedge token series", &past).truncated())
+        let series = Hash::of("kedge token series", &past);
+        // † Recoveries that know nothing of each other may begin one era.
+        let anew = (self.last_recovery).map(|it| Hash::of("kedge token series", &(series, it)));
+        Some(anew.unwrap_or(series).truncated())
     }
 }
 

@@ -52,6 +52,9 @@ pub struct View {
     /// Clients change it, so it is no part of the admins' policy.
     #[serde(with = "crate::format::since_7")]
     pub ended_tokens: EndedTokens,
+    /// The branch that the last recovery began, unless that was before format 8. Two recoveries can begin one era.
+    #[serde(with = "crate::format::since_8")]
+    pub last_recovery: Option<BranchId>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -220,6 +223,7 @@ impl View {
             policy_epoch: 0,
             vacated: Vec::new(),
             ended_tokens: EndedTokens::default(),
+            last_recovery: None,
         }
     }
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use kedge_core::{
-    branches::{Branch, Cause, LEAPS, Mark, Version, Weighed},
+    branches::{Branch, BranchId, Cause, LEAPS, Mark, Version, Weighed},
     format::Format,
     foundings::Relation,
     ids::NodeId,
@@ -203,6 +203,9 @@ impl State {
             stopped_ms: if is_cold_at_format_6 { self.time_ms } else { 0 },
             root: view.signing_root(),
         });
+        if view.format >= Format::V8 && view.branches.last().is_some_and(Branch::is_recovery) {
+            view.last_recovery = Some(BranchId(view.epoch));
+        }
         self.history.clear();
         self.begin_term(None);
     }

@@ -717,6 +717,8 @@ impl Review<'_> {
         let seen = heard.map(|it| (it.era, it.epoch, it.term)).chain(tips);
         // † The signers may know of eras that every server has forgotten.
         let seen = seen.chain(self.terms().map(|it| (it.known.era, 0, 0)));
+        // † So may the witnesses, and that era's tokens and proposals would count again.
+        let seen = seen.chain(self.note().map(|it| (it.ordered.0, 0, 0)));
         let views = self.all_views().map(|it| (it.era, it.epoch, 0));
         let highest = |a: (u32, u64, u64), b: (_, _, _)| (a.0.max(b.0), a.1.max(b.1), a.2.max(b.2));
         let all = seen.filter(|it| it.0 <= LAST_ERA).chain(views);

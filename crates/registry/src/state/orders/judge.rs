@@ -134,6 +134,11 @@ impl State {
             Ok(steps) => planner.plan.steps = steps,
             Err(refusal) => planner.plan.refusal = Some(refusal),
         }
+        // † The era ends most proposals, but recoveries that know nothing of each other may begin the same.
+        if let Some(recovery) = self.view.last_recovery {
+            let basis = &mut planner.plan.outlook.basis;
+            *basis = Hash::of("kedge basis", &(*basis, recovery));
+        }
         planner.plan
     }
 }

@@ -57,7 +57,7 @@ impl Rehearsal {
         let parts = |it: &View| {
             let policy = &it.policy;
             let cas = (policy.client_cas.clone(), policy.revoked_cas.clone());
-            (it.format, policy.apps.clone(), cas)
+            (it.format, it.last_recovery, policy.apps.clone(), cas)
         };
         parts(&self.view) == parts(view)
     }
