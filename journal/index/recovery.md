@@ -26,6 +26,9 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [Two recoveries shared their tokens and proposals](../bugs/two-recoveries-shared-their-tokens.md) | 0.8.0 | current |
+| [A write hid a keeper's `publish` from the witnesses](../bugs/a-write-hid-a-publish-from-the-witnesses.md) | 0.8.0 | current |
+| [A lost order said "Done"](../bugs/a-lost-order-said-done.md) | 0.8.0 | current |
 | [What a tester found in the witnesses](../bugs/what-a-tester-found-in-witnesses.md) | 0.7.0 | current |
 | [Two replicas that ran on unheard took in a third](../bugs/two-replicas-took-in-a-third.md) | 0.7.0 | current |
 | [Three recoveries with poor advice](../bugs/three-recoveries-with-poor-advice.md) | 0.7.0 | current |

@@ -25,6 +25,7 @@ pub mod deposit;
 pub mod derive;
 pub mod dropping;
 pub mod ended;
+pub mod epoch;
 pub mod error;
 pub mod format;
 pub mod foundings;

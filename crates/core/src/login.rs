@@ -81,7 +81,7 @@ pub enum Petition {
     /// Likewise. The node repeats it until the view shows that this token has ended.
     LogOut(TokenText),
     /// Likewise, once the node's view has that end, at this epoch. It asks whether a rollback of the registry could still hide it.
-    IsEndKept(crate::ended::Ending, u64),
+    IsEndKept(crate::ended::Ending, crate::epoch::ForeignEpoch),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ mod custody;
 mod cut_off;
 mod deletes;
 mod dev;
+mod done;
 mod doubts;
 mod drills;
 mod export;

@@ -137,7 +137,7 @@ pub enum Call {
     Members,
     /// The registry's root, sealed to a replica's platform that the admins have certified.
     RootFor(Box<Endorsed<Platform>>),
-    /// Whether a majority of members have saved a view of this epoch or later.
+    /// Whether a majority of members have saved a view that descends from this epoch's. Refused if the registry's does not.
     Saved(u64),
     /// The registry's signature on [`Listed`](kedge_core::attest::Listed), for an allowed release.
     Receipt(Hash),

@@ -3,6 +3,7 @@
 use kedge_core::{
     clock::Span,
     ended::Ending,
+    epoch::ForeignEpoch,
     ids::IncarnationId,
     login::{Petition, Publication, Ruling},
     session::ToNode,
@@ -58,10 +59,13 @@ impl Registry {
     }
 
     /// No node needs the list itself: a rollback that is noticed needs a recovery, and that ends every token.
-    fn is_end_kept(&self, token: &Ending, epoch: u64) -> bool {
+    fn is_end_kept(&self, token: &Ending, epoch: ForeignEpoch) -> bool {
+        let Some(epoch) = self.state().view.own_epoch(epoch) else {
+            return false;
+        };
         // † A mark tells of a rollback as a saved view does, and a roll call hears one of any majority.
         let is_noted = self.have_most_noted(epoch, |it| it.saved_epoch.max(it.marked_epoch));
-        // † After a rollback, the epochs are higher than that of an end which is lost.
+        // † Only the registry says which tokens have ended.
         is_noted && self.state().view.has_ended(token)
     }
 

@@ -191,7 +191,10 @@ fn a_token_is_said_to_have_ended_only_once_most_nodes_disks_show_it() {
             let (id, Petition::IsEndKept(end, epoch)) = next_petition(&mut port) else {
                 panic!("it does not ask whether the end is kept")
             };
-            assert_eq!((end, epoch), (bearer.ending(), port.script.view.epoch));
+            assert_eq!(
+                (end, epoch),
+                (bearer.ending(), port.script.view.epoch.into())
+            );
             port.front.ruled(id, Ruling::EndKept(ruling));
         }
         let answer = answer(&mut stream);

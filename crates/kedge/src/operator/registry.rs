@@ -55,6 +55,15 @@ pub struct Registry {
     folder: PathBuf,
 }
 
+/// Who has an epoch that the registry has shown.
+pub enum Keeping {
+    Saved,
+    /// As far as is known.
+    RegistryOnly,
+    /// The registry's present history does not lead through it.
+    Left,
+}
+
 /// Whether most key nodes go along with this registry, as they would not with one that had gone back.
 pub fn is_serving(status: &Status) -> bool {
     let is_disputed = status.recovery.is_some() || !status.objectors.is_empty();
@@ -167,13 +176,16 @@ impl Registry {
 
     /// As [`Self::status`], also of a cluster that is yet to be migrated.
     pub fn status_at_any_format(&self, operator: &mut Operator) -> Result<Status> {
+        let status = self.confirmed_status()?;
+        operator.learn(&status)?;
+        Ok(status)
+    }
+
+    pub(super) fn confirmed_status(&self) -> Result<Status> {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let failure = match self.any_status() {
-                Ok(status) if status.confirmed => {
-                    operator.learn(&status)?;
-                    return Ok(status);
-                }
+                Ok(status) if status.confirmed => return Ok(status),
                 Ok(status) if is_held(&status) => return Err(unavailable(HELD)),
                 Ok(_) => unavailable("the registry has no quorum; `kedge status` says what to do"),
                 Err(error) if is_unavailable(&error) => error,
@@ -480,9 +492,13 @@ impl Registry {
         }
     }
 
-    /// Waits until a majority of key nodes have saved this epoch. False if they can't now, or that is unknown.
-    pub fn is_saved(&self, epoch: u64) -> bool {
-        matches!(self.settled(Call::Saved(epoch)), Ok(Answer::Saved(true)))
+    /// Waits until a majority of key nodes have saved this epoch, unless they can't now.
+    pub fn keeping(&self, epoch: u64) -> Keeping {
+        match self.settled(Call::Saved(epoch)) {
+            Ok(Answer::Saved(true)) => Keeping::Saved,
+            Ok(Answer::Refused(_)) => Keeping::Left,
+            _ => Keeping::RegistryOnly,
+        }
     }
 
     fn slot_of(&self, challenge: Nonce) -> Result<u8> {

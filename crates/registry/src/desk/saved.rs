@@ -1,12 +1,14 @@
 //! Whether an order would outlast the loss of the registry's disks.
 
-use kedge_core::{ids::IncarnationId, status::Report};
+use kedge_core::{epoch::ForeignEpoch, ids::IncarnationId, status::Report};
 
 use crate::{
     Registry,
     admin::{Answer, Session},
     census::Seated,
 };
+
+const LEFT: &str = "the registry has gone back or been recovered since that epoch";
 
 impl Registry {
     /// An admin whose own order has just removed them still waits for it to be saved.
@@ -17,13 +19,12 @@ impl Registry {
             && sets.any(|it| it.keys.contains(&session.admin))
     }
 
-    /// Whether most members' disks have this epoch or a later one, going by what `noted` takes from a report.
+    /// Whether most members' disks have this epoch of its own history or a later one, going by what `noted` takes from a report.
     pub(crate) fn have_most_noted(&self, epoch: u64, noted: fn(&Report) -> u64) -> bool {
         let (view, now) = (&self.state().view, self.now());
-        // A higher epoch than the registry's is another history's.
         let has_saved = |node: &Seated| {
             let saved = node.live_report(now).map(noted);
-            node.is_storing(now) && saved.is_some_and(|it| (epoch..=view.epoch).contains(&it))
+            node.is_storing(now) && saved.and_then(|it| view.own_epoch(it.into())) >= Some(epoch)
         };
         let savers = self.census.members().filter(|(_, it)| has_saved(it));
         // † A recovery hears a majority, and so one of these.
@@ -31,7 +32,11 @@ impl Registry {
     }
 
     pub(super) fn saved(&self, epoch: u64, is_late: bool) -> Option<Answer> {
-        let has_effect = !self.state().holds_minimum_from(epoch);
+        let Some(epoch) = self.state().view.own_epoch(ForeignEpoch::from(epoch)) else {
+            return Some(Answer::Refused(LEFT.into()));
+        };
+        // A view that a recovery has adopted does not yet say where it leaves the registry's own.
+        let has_effect = self.state().is_open() && !self.state().holds_minimum_from(epoch);
         if self.have_most_noted(epoch, |it| it.saved_epoch) && has_effect {
             return Some(Answer::Saved(true));
         }

@@ -10,6 +10,7 @@ mod copies;
 mod custody;
 mod deposits;
 mod descent;
+mod done;
 mod dropped_orders;
 mod dropping;
 mod duty;

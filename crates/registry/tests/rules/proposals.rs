@@ -218,12 +218,12 @@ fn a_full_list_refuses_only_growth() {
     world.must(share("ops", 1));
 }
 
-fn one_key(key: u8) -> Anchors {
+pub fn one_key(key: u8) -> Anchors {
     Anchors::from([(ClientId([key; 8]), vec![key])])
 }
 
 /// All have one URL, and any client is a keeper.
-fn add_issuer(name: &str, key: u8) -> Action {
+pub fn add_issuer(name: &str, key: u8) -> Action {
     use kedge_core::policy::{Tokens, UriMapping};
     let pattern = format!("oidc://{name}/*");
     let tokens = Tokens {

@@ -19,7 +19,7 @@ use crate::{
     world::World,
 };
 
-fn open(lifetime_s: u32) -> Action {
+pub fn open(lifetime_s: u32) -> Action {
     let mounts = Mounts::new(Vec::new()).unwrap();
     Action::OpenVaultPort(VaultTerms { lifetime_s, mounts })
 }
@@ -131,7 +131,7 @@ fn an_end_is_kept_once_most_members_have_marked_its_epoch() {
     let is_kept = |world: &mut World, token| {
         world.run(2000);
         world.nodes[0].boot.heard.clear();
-        let petition = Box::new(Petition::IsEndKept(token, epoch));
+        let petition = Box::new(Petition::IsEndKept(token, epoch.into()));
         world.send(0, ToRegistry::Petition(1, petition));
         world.run(500);
         let ruling = world.nodes[0].boot.heard.iter().find_map(|it| match it {

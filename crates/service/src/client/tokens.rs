@@ -88,7 +88,7 @@ impl Client {
     async fn until_kept(&self, ending: Ending, epoch: u64) {
         loop {
             sleep(POLL_EVERY).await;
-            let ruling = self.ask_registry(Petition::IsEndKept(ending, epoch));
+            let ruling = self.ask_registry(Petition::IsEndKept(ending, epoch.into()));
             if let Ruling::EndKept(true) = ruling.await {
                 return;
             }

@@ -21,7 +21,10 @@ use kedge_registry::overlap;
 use kedge_server::overview::findings;
 use serde_json::json;
 
-use super::{propose, recovered, saved::await_saved};
+use super::{
+    propose, recovered,
+    saved::{Shown, await_saved},
+};
 use crate::{
     operator::{Operator, Registry, origin, proposal::Change},
     report::{Report, count},
@@ -42,23 +45,29 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     if receipts != admin::Receipts::default() {
         operator.note(|it| it.receipts.include(&receipts))?;
     }
-    let once_saved = |report| await_saved(&registry, &status, report);
-    let was_earlier = epoch < status.view.epoch && before.changes;
+    let once_saved = |shown, report| await_saved(&registry, &status, shown, report);
+    let at = |epoch, action| Shown { epoch, action };
+    // The registry may have gone back since that status, and on to lower epochs.
+    let is_past = epoch != status.view.epoch && status.view.has_been_through(epoch);
+    let was_earlier = is_past && before.changes;
     if let Action::Rotate = action {
         // † A node that has been revoked since knows that generation.
         ensure!(!was_earlier, CARRIED_OUT);
-        let report = await_rotation(&registry, operator, order.statement.hash(), &status);
-        return report.map(once_saved);
+        let (made, report) = await_rotation(&registry, operator, order.statement.hash(), &status)?;
+        return once_saved(vec![at(epoch, None), at(made, None)], report);
     }
     if let Action::Custody(CustodyChange::Roots(_)) = action {
         // So that `app issue` knows that `client-ca.key` is retired.
         registry.status(operator)?;
     }
-    if let Action::Remove(nodes) | Action::RemoveWithLoss(nodes) = action {
-        await_removal(&registry, operator, nodes)?;
-    }
+    let shown = match action {
+        Action::Remove(nodes) | Action::RemoveWithLoss(nodes) => {
+            at(await_removal(&registry, operator, nodes)?, None)
+        }
+        _ => at(epoch, Some(action)),
+    };
     ensure!(!was_earlier, CARRIED_OUT);
-    Ok(once_saved(outcome(action, before.changes, epoch)))
+    once_saved(vec![shown], outcome(action, before.changes, epoch))
 }
 
 pub fn outcome(action: &Action, changed: bool, epoch: u64) -> Report {
@@ -141,7 +150,8 @@ fn agree(
 
 const REMOVAL_PATIENCE: Duration = Duration::from_secs(20);
 
-fn await_removal(registry: &Registry, operator: &mut Operator, nodes: &[NodeId]) -> Result<()> {
+/// Returns an epoch at which they are no members.
+fn await_removal(registry: &Registry, operator: &mut Operator, nodes: &[NodeId]) -> Result<u64> {
     let deadline = Instant::now() + REMOVAL_PATIENCE;
     loop {
         let status = registry.status(operator)?;
@@ -161,7 +171,7 @@ fn await_removal(registry: &Registry, operator: &mut Operator, nodes: &[NodeId])
                 Some(node) => {
                     bail!("the removal was called off, and node {node} is still in the cluster")
                 }
-                None => Ok(()),
+                None => Ok(status.view.epoch),
             };
         };
         if Instant::now() > deadline {
@@ -178,13 +188,13 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 const PAUSE: Duration = Duration::from_millis(100);
 
-/// Waits until the generation of this order is anchored, or that of a later one which took its place.
+/// Waits until the generation of this order is anchored, or that of a later one which took its place. Returns an epoch that shows it.
 fn await_rotation(
     registry: &Registry,
     operator: &mut Operator,
     order: Hash,
     before: &admin::Status,
-) -> Result<Report> {
+) -> Result<(u64, Report)> {
     let (deadline, old) = (Instant::now() + PATIENCE, &before.view.policy.generations);
     loop {
         let view = registry.status(operator)?.view;
@@ -202,10 +212,8 @@ fn await_rotation(
                     "Done: generation {number} is {state}. No earlier backup has it, so take one now."
                 );
                 let done = Action::Rotate.to_string();
-                return Ok(Report::new(
-                    text,
-                    json!({"changed": true, "done": done, "generation": number, "epoch": view.epoch}),
-                ));
+                let json = json!({"changed": true, "done": done, "generation": number, "epoch": view.epoch});
+                return Ok((view.epoch, Report::new(text, json)));
             }
             _ if generations.pending(view.era).is_none() => {
                 bail!("a later rotation or a recovery has ended this one; see `kedge secret list`")

@@ -10,7 +10,13 @@ use kedge_registry::admin::{Action, Instances, Order, Revocation, Status};
 use serde_json::json;
 
 use crate::{
-    operator::{Operator, Registry, proposal},
+    operator::{
+        Operator, Registry,
+        proposal::{
+            self,
+            saved::{Shown, await_saved},
+        },
+    },
     report::Report,
 };
 
@@ -28,13 +34,14 @@ pub fn revoke(operator: &mut Operator, all: Revocation, status: &Status) -> Resu
     let (key, cluster) = (operator.key()?.signer(), operator.trust().cluster());
     let sign = |piece| proposal::draft(Action::Revoke(piece), status).signed_by(&key, &cluster);
     let (registry, count) = (Registry::connect(operator)?, pieces.len());
+    let orders = Vec::from_iter(pieces.into_iter().map(sign));
     let results = thread::scope(|scope| {
         let begin = |order| {
             thread::sleep(SPACING);
             let registry = &registry;
-            scope.spawn(move || carry_out(registry, &order))
+            scope.spawn(move || carry_out(registry, order))
         };
-        let begun = Vec::from_iter(pieces.into_iter().map(sign).map(begin));
+        let begun = Vec::from_iter(orders.iter().map(begin));
         Vec::from_iter(
             begun
                 .into_iter()
@@ -50,7 +57,11 @@ pub fn revoke(operator: &mut Operator, all: Revocation, status: &Status) -> Resu
     let mut report = proposal::submit::outcome(&action, changed, epoch.unwrap_or(0));
     report.text += &format!("\nThe admin log has it as {count} orders.");
     report.json["orders"] = json!(count);
-    Ok(proposal::saved::await_saved(&registry, status, report))
+    let shown = orders.iter().zip(results).map(|(order, (_, epoch))| Shown {
+        epoch,
+        action: Some(&order.statement.action),
+    });
+    await_saved(&registry, status, shown.collect(), report)
 }
 
 /// Returns whether it changed anything, and the epoch that shows it.

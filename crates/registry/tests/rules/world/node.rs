@@ -66,6 +66,7 @@ pub struct Script {
     pub tail_version: Option<u64>,
     pub answers_roll_calls: bool,
     pub marked_epoch: u64,
+    pub saved_epoch: u64,
 }
 
 #[derive(Default)]
@@ -117,6 +118,7 @@ impl Default for Script {
             tail_version: None,
             answers_roll_calls: true,
             marked_epoch: 0,
+            saved_epoch: 0,
         }
     }
 }
@@ -311,7 +313,7 @@ impl Node {
                 refusal: progress,
                 copied: None,
                 lost: None,
-                saved_epoch: 0,
+                saved_epoch: self.script.saved_epoch,
                 marked_epoch: self.script.marked_epoch,
                 lacks_newest: false,
                 asides: 0,
