@@ -254,6 +254,23 @@ fn an_import_gives_a_destroyed_keys_number_only_to_the_same_key() {
 }
 
 #[test]
+fn a_number_that_a_destroyed_key_had_dropped_goes_only_to_the_same_key() {
+    let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
+    let client = library(&runtime, &cluster);
+    let import = |numbers| runtime.block_on(client.import_key("k", &signing_key(numbers)));
+    import(1..=1000).unwrap();
+    (cluster.admin(&["app", "quota", "demo", "--min-destroy-wait", "0s"])).ok();
+    keys(&cluster, "retire k --below 2", "").ok();
+    crate::common::wait_until("room for a version", || {
+        keys(&cluster, "rotate k", "").code == Some(0)
+    });
+    destroy(&cluster, "k");
+    let other = "1f".repeat(32);
+    keys(&cluster, "import k --aes - --encoding hex", &other).fails(4, "destroyed");
+    import(1..=20).unwrap();
+}
+
+#[test]
 fn a_later_backup_with_no_new_version_retires_once() {
     let cluster = Cluster::start();
     keys(&cluster, "create k", "").ok();

@@ -4,14 +4,14 @@ use bytes::Bytes;
 use kedge_core::{
     ids::AppId,
     log::{Key, Record, Revision, ValueRef},
-    named::{KeyImport, KeyRefusal, KeyState},
+    named::{ImportedVersion, KeyImport, KeyRefusal, KeyState},
     policy::Quota,
     revise::{Added, MAX_KEPT},
     wire,
     write::Outcome,
 };
 
-use super::{Draft, Facts};
+use super::{Draft, Facts, reservations::may_have_had};
 
 impl Draft {
     pub(super) fn import_key(
@@ -69,11 +69,20 @@ impl Draft {
     ) -> Option<bool> {
         let (tombstone, record) = (self.tombstone(key, facts)?, self.record(key, facts));
         let is_new = |number| record.as_ref().and_then(|it| it.value(number)).is_none();
-        Some(import.versions.iter().any(|given| {
-            let (number, stored) = (given.number.into(), wire::encode(&given.material));
+        let is_same = |given: &ImportedVersion| {
+            let (had, stored) = (
+                tombstone.get(&given.number.into())?,
+                wire::encode(&given.material),
+            );
             let mut forms = given.material.seed().into_iter().chain([&stored[..]]);
-            let had = tombstone.get(&number).filter(|_| is_new(number));
-            had.is_some_and(|had| !forms.any(|it| self.digest_key.value_hash(it).starts_with(had)))
+            Some(forms.any(|it| self.digest_key.value_hash(it).starts_with(had)))
+        };
+        let is_that_key = import.versions.iter().any(|it| is_same(it) == Some(true));
+        Some(import.versions.iter().any(|given| {
+            let number = given.number.into();
+            // † A version that was dropped before its key was destroyed has left no hash.
+            let is_doubtful = || !is_that_key && may_have_had(&tombstone, number);
+            is_new(number) && is_same(given).map_or_else(is_doubtful, |it| !it)
         }))
     }
 

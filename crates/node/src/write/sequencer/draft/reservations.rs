@@ -15,6 +15,7 @@ use kedge_core::{
     log::{Effect, Key, Record, Revision, ValueRef},
 };
 
+pub(super) use self::tombstones::may_have_had;
 use super::{Draft, Facts};
 use crate::message::{ClientWrite, Forwarded};
 

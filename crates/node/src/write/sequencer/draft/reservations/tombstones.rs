@@ -6,6 +6,7 @@ use bytes::Bytes;
 use kedge_core::{
     limits::MAX_VALUE_BYTES,
     log::{Effect, Key, Record, ValueRef},
+    revise::MAX_KEPT,
     wire,
 };
 
@@ -16,6 +17,11 @@ const MAX_NUMBERS: usize = MAX_VALUE_BYTES / 10;
 
 /// By number, the start of each version's keyed hash. That is too little to find the key by.
 pub(in super::super) type Tombstone = BTreeMap<u64, [u8; ValueRef::SHORT_HASH_BYTES]>;
+
+/// Whether a destroyed key may have had a number that its tombstone lacks. Only a full key drops its oldest version.
+pub(in super::super) fn may_have_had(tombstone: &Tombstone, number: u64) -> bool {
+    tombstone.len() >= MAX_NUMBERS || tombstone.range(number..).count() >= MAX_KEPT as usize
+}
 
 impl Draft {
     /// `None` if the write in hand must wait for it.
