@@ -17,6 +17,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [A successor key signed in the old key's form](../bugs/a-successor-key-signed-in-the-old-form.md) | 0.8.0 | current |
 | [A secret's `ttl` aborted every node](../bugs/a-secrets-ttl-aborted-every-node.md) | 0.8.0 | current |
 | [The agent refused spellings that Vault takes](../bugs/vault-spellings-were-refused.md) | 0.7.0 | current |
 | [Vault clients with strict types could not log in](../bugs/typed-vault-clients-lacked-fields.md) | 0.7.0 | current |

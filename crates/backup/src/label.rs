@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use vsss_rs::Gf256;
 use zeroize::Zeroizing;
 
-use crate::Error;
+use crate::{BackupMark, Error};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
@@ -31,9 +31,9 @@ pub struct Label {
     /// The backup that an increment follows.
     pub base: Option<Nonce>,
     pub escrow: Escrow,
-    /// Of its block, in the registry's history.
+    /// Of its block and its policy, in the registry's history.
     #[serde(with = "since_4")]
-    pub mark: Option<Mark>,
+    pub mark: Option<BackupMark>,
     /// How many values its node had lost. Their versions are saved as destroyed.
     #[serde(with = "kedge_core::format::since_4")]
     pub lost_values: u64,
@@ -74,7 +74,7 @@ impl Label {
             id: self.id,
             era: self.era,
             version: self.version,
-            mark: self.mark,
+            mark: self.mark.map(|it| it.0),
             mean_stretch: self.mean_stretch,
             outline,
         }

@@ -6,6 +6,7 @@
 
 mod frames;
 mod label;
+mod mark;
 mod outline;
 mod pack;
 mod read;
@@ -22,6 +23,7 @@ use kedge_core::{
     policy::Policy,
 };
 pub use label::{Base, Label, Share};
+pub use mark::{BackupMark, Kinship};
 pub use outline::mean_stretch;
 pub use pack::{Packed, Packer};
 pub use read::{Contents, File};

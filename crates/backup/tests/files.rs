@@ -272,3 +272,103 @@ fn an_increment_grows_with_its_changes_and_trusts_no_other_backups_outline() {
     let named = line.back_up(mean_stretch, |base| base.outline = first.outline);
     assert!(named > full / 3, "{named} of {full}");
 }
+
+mod kinship {
+    use std::sync::Arc;
+
+    use kedge_backup::{BackupMark, Kinship};
+    use kedge_core::{
+        branches::{Branch, Cause, Mark},
+        format::Format,
+        ids::ClusterId,
+        log::Header,
+        trust::TrustRoot,
+        view::{SecretState, View},
+    };
+
+    use super::{Label, label};
+
+    const LEAP: u64 = 1 << 24;
+
+    fn view(epoch: u64) -> View {
+        let hash = label(1, None, 1).secret;
+        View {
+            epoch,
+            secret: SecretState::Anchored {
+                generation: 0,
+                hash,
+            },
+            ..View::first(&TrustRoot::empty(Format::NEWEST))
+        }
+    }
+
+    /// Its block is older than its last order.
+    fn backup(policy_epoch: u64) -> Label {
+        let header = Header {
+            height: 5,
+            floor: policy_epoch - 2,
+            ..Header::genesis()
+        };
+        let view = View {
+            policy_epoch,
+            ..view(policy_epoch)
+        };
+        Label {
+            mark: Some(BackupMark::of(&header, &view)),
+            ..label(1, None, 1)
+        }
+    }
+
+    fn started_cold_after(epoch: u64) -> View {
+        let mut view = view(LEAP + 3);
+        view.branches.0.push(Branch {
+            cause: Cause::ColdStart,
+            group: 1,
+            began_ms: 0,
+            key_generation: 0,
+            era: 0,
+            epoch: LEAP,
+            term: LEAP,
+            after: Mark::of_epoch(0, epoch),
+            version: Default::default(),
+            first_version: 0,
+            weighed: Default::default(),
+            stopped_ms: 0,
+            root: None,
+        });
+        view
+    }
+
+    #[test]
+    fn only_a_registry_that_has_been_through_a_backups_policy_is_later() {
+        let backup = backup(20);
+        let branches = |view: &View, height| match backup.kinship(backup.cluster, view, height) {
+            Kinship::Later(since) => Some(since.len()),
+            Kinship::Restored | Kinship::Unproven => None,
+        };
+        assert_eq!(
+            [19, 20, 21].map(|it| branches(&view(it), 5)),
+            [None, Some(0), Some(0)]
+        );
+        assert_eq!(branches(&view(21), 4), None);
+        assert_eq!(
+            [19, 20].map(|it| branches(&started_cold_after(it), 9)),
+            [None, Some(1)]
+        );
+        let another = ClusterId([7; 32]);
+        assert_eq!(backup.kinship(another, &view(21), 9), Kinship::Unproven);
+    }
+
+    #[test]
+    fn a_restored_cluster_follows_no_backup_that_is_newer_than_its_own() {
+        let follows = |origin: u64, epoch| {
+            let mut view = view(LEAP);
+            let custody = Arc::make_mut(&mut view.policy).custody.edit();
+            custody.origins.extend(backup(origin).origin());
+            backup(epoch).kinship(ClusterId([7; 32]), &view, 9) == Kinship::Restored
+        };
+        assert_eq!([19, 20, 21].map(|it| follows(20, it)), [true, true, false]);
+        // That may have started cold from before the backup.
+        assert!(!follows(LEAP, 20));
+    }
+}

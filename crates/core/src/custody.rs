@@ -13,7 +13,7 @@ use crate::{
     clock::spell_time,
     crypto::Statement,
     guard::Guard,
-    ids::{AppName, Hash, Nonce, PublicKey},
+    ids::{AppName, ClusterId, Hash, Nonce, PublicKey},
     policy::{ClientId, Policy, RoleName, Standing},
     roots::{RootChange, Roots},
     trust::{AdminSet, Endorsed, NotEndorsed, TrustRoot},
@@ -62,6 +62,16 @@ pub struct Custody {
     /// From format 7: each new admin set [awaits its order](AdminSet::awaits_order).
     #[serde(with = "crate::format::since_7")]
     pub sets_await_orders: bool,
+    /// The backups that this cluster comes from, oldest first.
+    #[serde(with = "crate::format::since_8")]
+    pub origins: Vec<Origin>,
+}
+
+/// The policy that a restore began with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub cluster: ClusterId,
+    pub epoch: u64,
 }
 
 /// How long a certificate can outlast its certifier: the default lifetime, so that the usual ones run their course.
@@ -219,12 +229,35 @@ impl Custody {
 
     /// A restored cluster has no delegates, and renews just what the old one did.
     pub fn inherit(&mut self, old: &Self) {
-        self.dismissed.clone_from(&old.dismissed);
-        self.upheld.clone_from(&old.upheld);
-        self.upheld_admins.clone_from(&old.upheld_admins);
-        self.graces.clone_from(&old.graces);
-        (self.renewal_mark, self.renewals) = (old.renewal_mark, old.renewals);
-        for (key, duties) in &old.delegates {
+        // With no `..`, so that a new field is not forgotten here.
+        let Self {
+            delegates,
+            dismissed,
+            upheld,
+            upheld_admins,
+            graces,
+            renewal_mark,
+            renewals,
+            renewals_ended,
+            origins,
+            // These are of the old admins and servers.
+            escrow: _,
+            last_backup: _,
+            roots: _,
+            guards: _,
+            founding: _,
+            is_drill: _,
+            witnesses: _,
+            sets_await_orders: _,
+        } = old;
+        self.dismissed.clone_from(dismissed);
+        self.upheld.clone_from(upheld);
+        self.upheld_admins.clone_from(upheld_admins);
+        self.graces.clone_from(graces);
+        self.origins.clone_from(origins);
+        (self.renewal_mark, self.renewals) = (*renewal_mark, *renewals);
+        self.renewals_ended = *renewals_ended;
+        for (key, duties) in delegates {
             let apps = duties.iter().filter_map(Duty::app);
             self.upheld.extend(apps.map(|app| (*key, app.clone())));
         }

@@ -1,8 +1,11 @@
 //! No client gains or loses access against the admins' wish.
 
-use std::fs;
+use std::{fs, process::Command};
 
-use crate::common::{Cluster, Ran, Run, Running, kedge, own_ip, wait_for, wait_until};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::common::{Cluster, KEDGE, Ran, Run, Running, kedge, own_ip, wait_for, wait_until};
 
 const ADMIN: &str = "dev/cluster/admin.toml";
 
@@ -159,4 +162,97 @@ fn a_restore_revives_no_client_that_was_revoked_after_the_backup() {
         &run(&cluster, "intern.toml", "get db/a"),
         "may not read"
     ));
+}
+
+/// Restores these backups into the folder `out`.
+fn restore(cluster: &Cluster, profile: &str, files: &str, out: &str) -> Value {
+    let ip = own_ip();
+    let shape = format!("--authority {ip}:7400 --registry a={ip}:7410 --node a={ip}:7443");
+    let line = format!("restore {files} --out {out} --old-is-dead --min-nodes 1 {shape} --json");
+    run_until(cluster, profile, &line, &[0]).json()
+}
+
+fn order(cluster: &Cluster, lines: &[&str]) {
+    for line in lines {
+        run_until(cluster, ADMIN, line, &[0]);
+    }
+}
+
+#[test]
+fn a_second_restore_takes_from_the_first_only_what_its_admins_have_ended() {
+    let mut cluster = one_node();
+    order(
+        &cluster,
+        &[
+            "app role demo early --read db/",
+            "backup --out monday",
+            "app role demo late --read db/",
+            "backup --out tuesday",
+            "backup share monday --out monday.share",
+            "backup share tuesday --out tuesday.share",
+        ],
+    );
+    cluster.kill(&cluster.manifest.nodes[0].clone());
+    let report = restore(&cluster, ADMIN, "monday", "first");
+    assert_eq!(report["knows_all_revocations"], true);
+    // The old registry knows nothing of the first restore's orders.
+    let report = restore(&cluster, ADMIN, "monday --share monday.share", "unaware");
+    assert_eq!(report["knows_all_revocations"], false);
+
+    let [_authority, _registry, node] = ["authority", "registry", "node"]
+        .map(|role| Running::serve(role, &cluster.path(&format!("first/{role}-0"))));
+    for line in ["app role demo early --read db/public/", "app revoke other"] {
+        run_until(&cluster, "first/admin.toml", line, &[0]);
+    }
+    drop(node);
+    let again = |day: &str| {
+        let files = format!("{day} --share {day}.share");
+        let report = restore(&cluster, "first/admin.toml", &files, &format!("of-{day}"));
+        assert_eq!(report["knows_all_revocations"], false);
+        report["revoked_since"].clone()
+    };
+    let role = "in app demo, what role early has lost";
+    assert_eq!(again("monday"), json!([role, "app other"]));
+    assert_eq!(again("tuesday"), json!(["app other"]));
+}
+
+#[test]
+fn a_registry_from_old_disks_ends_no_right_of_a_backups_and_vouches_for_nothing() {
+    let mut cluster = one_node();
+    let copy = |cluster: &mut Cluster, from, to| {
+        cluster.dev.stop(Signal::TERM);
+        _ = fs::remove_dir_all(cluster.path(to));
+        let mut cp = Command::new("cp");
+        cp.arg("-a")
+            .args([from, to].map(|it| cluster.path(it)))
+            .run()
+            .ok();
+        cluster.run_again(KEDGE);
+    };
+    order(&cluster, &["backup --out before"]);
+    copy(&mut cluster, "dev", "snapshot");
+    order(
+        &cluster,
+        &[
+            "app role demo late --read db/",
+            "backup --out after",
+            "app revoke other",
+        ],
+    );
+    copy(&mut cluster, "snapshot", "dev");
+    cluster.kill(&cluster.manifest.nodes[0].clone());
+    for backup in ["after", "before"] {
+        let report = restore(&cluster, ADMIN, backup, &format!("of-{backup}"));
+        assert_eq!(report["revoked_since"], json!([]));
+        assert_eq!(report["knows_all_revocations"], false);
+        // Or the next restore would doubt for that reason.
+        for folder in ["", "dev/cluster"] {
+            let files = fs::read_dir(cluster.path(folder))
+                .unwrap()
+                .map(|it| it.unwrap().path());
+            for note in files.filter(|it| it.to_str().unwrap().contains("/restored-")) {
+                fs::remove_file(note).unwrap();
+            }
+        }
+    }
 }

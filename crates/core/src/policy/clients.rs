@@ -149,6 +149,12 @@ impl RevokedClients {
         entries.map(|it| it.id).collect()
     }
 
+    /// Whether it has revoked that client after the last restoration in `other`.
+    pub(super) fn has_revoked_since(&self, id: ClientId, other: &Self) -> bool {
+        let is_never_restored = other.restored_at == Moment::default();
+        (self.get(id)).is_some_and(|it| is_never_restored || it.at > other.restored_at)
+    }
+
     /// Bars what the lapsed entries of `other` did, and says whether that is more.
     pub(super) fn take_lapses(&mut self, other: &Self) -> bool {
         let is_more = other.lapsed > self.lapsed;

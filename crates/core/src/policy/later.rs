@@ -1,95 +1,156 @@
-//! What a restored policy takes from a later one of the old cluster.
+//! What a restored policy takes from another cluster's that has its master secret.
 //!
 //! That cluster may have been given up because it was broken into. So this takes nothing that lets
 //! a client in, or that the new admins could not undo.
 
 mod apps;
+mod certifiers;
 mod mappings;
+mod renewals;
 
 use std::sync::Arc;
 
 use super::{
-    ClientCa, Expiry, Fate, Moment, Named, Policy, PolicyChange, Quota, Scope, Standing, Subject,
+    Expiry, Fate, Moment, Named, Policy, PolicyChange, Quota, Scope, Standing, Subject,
     pattern::covers,
 };
-use crate::custody::CustodyChange;
+
+/// Of the other policy, against the backup's.
+#[derive(Clone, Copy, PartialEq)]
+enum Age {
+    /// A right that it lacks has been ended.
+    Later,
+    /// It may never have had that right. Only an ending counts, and none that the backup has outdated.
+    Unknown,
+}
 
 impl Policy {
     /// † Cuts off the clients that `later` has cut off, and says which. An outline has no revoked instances to take.
     pub fn cut_off_as(&mut self, later: &Self, at: Moment) -> Vec<String> {
-        let mut taken = self.narrow_cas_as(later);
-        taken.extend(self.narrow_mappings_as(later, at));
-        taken.extend(self.bar_newer_cas(later, at));
+        self.narrow_as(later, Age::Later, at)
+    }
+
+    /// The same, for a policy that may be older than this one, or of another history.
+    pub fn take_endings_of(&mut self, other: &Self, at: Moment) -> Vec<String> {
+        self.narrow_as(other, Age::Unknown, at)
+    }
+
+    fn narrow_as(&mut self, other: &Self, age: Age, at: Moment) -> Vec<String> {
+        // With no `..`, so that a new kind of right is not forgotten here.
+        let Self {
+            apps,
+            custody,
+            client_cas: _,      // `narrow_cas_as`, `narrow_mappings_as`
+            revoked_cas: _,     // `bar_newer_cas`, `update_revoked_cas`
+            standings: _,       // `revoke_as`
+            revoked_clients: _, // `revoke_clients_as`
+            generations: _,     // `retire_as`
+            vault: _,           // `narrow_vault_port_as`
+            // These give no client anything.
+            admins: _,
+            successions: _,
+            replicas: _,
+            min_nodes: _,
+            releases: _,
+            banned_platforms: _,
+            revoked_issuers: _,
+            time_corrections: _,
+            corrected_at_height: _,
+            drop_silent_above: _,
+            excuses_absent: _,
+        } = other;
+        let mut taken = self.retire_roots_as(other, age);
+        taken.extend(self.end_renewals_as(other, age));
+        taken.extend(self.narrow_cas_as(other, age));
         // An app that is made again under its name has the same keys and clients.
-        for (name, _) in later.apps.iter().filter(|it| it.1.revoked) {
+        for (name, _) in apps.iter().filter(|it| it.1.revoked) {
             if !self.apps.contains_key(name) {
                 self.apply(PolicyChange::App(name.clone(), Quota::of_new_app()));
             }
         }
-        taken.extend(self.narrow_apps_as(later));
-        taken.extend(self.retire_as(later));
-        taken.extend(self.narrow_vault_port_as(later));
+        // † These end by leaving no trace, so an older policy would seem to have ended all that is newer.
+        if age == Age::Later {
+            taken.extend(self.narrow_mappings_as(other, at));
+            taken.extend(self.narrow_apps_as(other));
+            taken.extend(self.narrow_vault_port_as(other));
+        }
+        taken.extend(self.bar_newer_cas(other, at));
+        taken.extend(self.retire_as(other));
+        taken.extend(self.revoke_as(other, age, at));
+        taken.extend(self.revoke_clients_as(other, age, at));
+        self.update_revoked_cas(other, age);
+        taken.extend(self.custody.edit().dismiss_as(custody, age));
+        taken
+    }
+
+    fn revoke_as(&mut self, other: &Self, age: Age, at: Moment) -> Vec<String> {
         let apps = self.apps.iter().filter(|(name, app)| {
-            !app.revoked && later.apps.get(*name).is_some_and(|it| it.revoked)
+            !app.revoked && other.apps.get(*name).is_some_and(|it| it.revoked)
         });
-        let cas = self.client_cas.iter().filter(|(hash, ca)| {
-            let has_no_key = |theirs: &Arc<ClientCa>| {
-                let both = ca.named.as_ref().zip(theirs.named.as_ref());
-                both.is_some_and(|(own, it)| {
-                    !own.anchors.keys().any(|id| it.anchors.contains_key(id))
-                })
-            };
-            later.revoked_cas.contains_key(hash)
-                || later.client_cas.get(hash).is_some_and(has_no_key)
+        let cas = (self.client_cas.keys()).filter(|it| other.revoked_cas.contains_key(it));
+        let port =
+            Some(Subject::VaultPort).filter(|it| other.is_revoked(it) && !self.is_revoked(it));
+        // † The backup may have restored it since.
+        let is_news = |it: &Subject| {
+            let own = self.standings.get(it).filter(|_| age == Age::Unknown);
+            own.is_none_or(|own| other.standings.get(it) > Some(own))
+        };
+        let keyless = self.client_cas.iter().filter(|(hash, own)| {
+            let theirs = other.client_cas.get(hash).and_then(|it| it.named.as_ref());
+            own.named.as_ref().zip(theirs).is_some_and(|(own, it)| {
+                it.has_newer_keys(own, age)
+                    && !own.anchors.keys().any(|id| it.anchors.contains_key(id))
+            })
         });
         let subjects = (apps.map(|it| Subject::App(it.0.clone())))
-            .chain(cas.map(|it| Subject::ClientCa(*it.0)))
-            .chain(
-                Some(Subject::VaultPort).filter(|it| later.is_revoked(it) && !self.is_revoked(it)),
-            );
+            .chain(cas.map(|it| Subject::ClientCa(*it)))
+            .chain(port)
+            .filter(is_news)
+            .chain(keyless.map(|it| Subject::ClientCa(*it.0)));
+        let (mut taken, revoked) = (Vec::new(), true);
         for subject in Vec::from_iter(subjects) {
             taken.push(subject.to_string());
-            self.apply(PolicyChange::Standing(
-                subject,
-                Standing { at, revoked: true },
-            ));
+            self.apply(PolicyChange::Standing(subject, Standing { at, revoked }));
         }
-        for (&scope, theirs) in later.revoked_clients.iter() {
-            let ids = theirs.outlasting(self.revoked_clients.get(&scope));
+        taken
+    }
+
+    fn revoke_clients_as(&mut self, other: &Self, age: Age, at: Moment) -> Vec<String> {
+        let mut taken = Vec::new();
+        for (&scope, theirs) in other.revoked_clients.iter() {
+            let own = self.revoked_clients.get(&scope);
+            let mut ids = theirs.outlasting(own);
+            if let Some(own) = own.filter(|_| age == Age::Unknown) {
+                ids.retain(|&id| theirs.has_revoked_since(id, own));
+            }
             if !ids.is_empty() {
-                taken.push(format!("{} of {}", ids.len(), later.clients_in(scope)));
-                self.apply(PolicyChange::Clients(
-                    scope,
-                    ids,
-                    at,
-                    Some(Expiry::NEVER),
-                    None,
-                ));
+                taken.push(format!("{} of {}", ids.len(), other.clients_in(scope)));
+                let never = Some(Expiry::NEVER);
+                self.apply(PolicyChange::Clients(scope, ids, at, never, None));
             }
             if self.revoked_clients.edit(scope).take_lapses(theirs) {
-                taken.push(format!("the pruned ones of {}", later.clients_in(scope)));
+                taken.push(format!("the pruned ones of {}", other.clients_in(scope)));
             }
         }
-        // Or `ca restore` would bring back the keys and mappings that were withdrawn.
-        for (hash, own) in &mut self.revoked_cas {
-            if let Some(theirs) = later.client_cas.get(hash).or(later.revoked_cas.get(hash)) {
-                let own = Arc::make_mut(own);
-                (own.named, own.uris) = (theirs.named.clone(), theirs.uris.clone());
-            }
-        }
-        let roots = &mut self.custody.edit().roots;
-        if later
-            .custody
-            .roots
-            .later
-            .iter()
-            .zip(&roots.later)
-            .all(|(a, b)| a.node_ca == b.node_ca)
-        {
-            roots.retired_below = roots.retired_below.max(later.custody.roots.retired_below);
-        }
-        taken.extend(self.dismiss_as(later));
         taken
+    }
+
+    /// Or `ca restore` would bring back the keys and mappings that were withdrawn.
+    fn update_revoked_cas(&mut self, other: &Self, age: Age) {
+        for (hash, own) in &mut self.revoked_cas {
+            let Some(theirs) = other.client_cas.get(hash).or(other.revoked_cas.get(hash)) else {
+                continue;
+            };
+            let own = Arc::make_mut(own);
+            if age == Age::Later {
+                (own.named, own.uris) = (theirs.named.clone(), theirs.uris.clone());
+            } else if let Some((own, theirs)) = own.named.as_mut().zip(theirs.named.as_ref())
+                // † Nor must it bring back those that the backup has withdrawn.
+                && theirs.has_newer_keys(own, age)
+            {
+                (own.anchors, own.as_of_ms) = (theirs.anchors.clone(), theirs.as_of_ms);
+            }
+        }
     }
 
     /// Those among whom `outline` may have revoked more.
@@ -154,45 +215,14 @@ impl Policy {
         taken
     }
 
-    /// Drops withdrawn keys and keepers, and ends renewed certificates.
-    fn narrow_cas_as(&mut self, later: &Self) -> Vec<String> {
+    /// Drops withdrawn keys and keepers.
+    fn narrow_cas_as(&mut self, other: &Self, age: Age) -> Vec<String> {
         let mut taken = Vec::new();
-        let is_marked_anew = self.custody.renewal_mark != later.custody.renewal_mark;
-        let custody = self.custody.edit();
-        custody.renewal_mark = later.custody.renewal_mark;
-        custody.renewals = later
-            .custody
-            .renewals
-            .filter(|it| it.revoked)
-            .or(custody.renewals);
         for (hash, own) in &mut self.client_cas {
-            let Some(theirs) = later.client_cas.get(hash) else {
-                continue;
-            };
-            let own = Arc::make_mut(own);
-            if own.renews() && (is_marked_anew || !theirs.renews()) {
-                taken.push(format!("the ended renewals of client CA {hash}"));
-                own.renewers.retain(|_| theirs.renews());
-            }
-            if let Some((own, theirs)) = own.named.as_mut().zip(theirs.named.as_ref()) {
-                taken.extend(own.narrow_as(theirs));
-            }
-        }
-        taken
-    }
-
-    fn dismiss_as(&mut self, later: &Self) -> Vec<String> {
-        let (own, theirs, mut taken) = (self.custody.edit(), &later.custody, Vec::new());
-        for (&key, ends) in &theirs.graces {
-            let mut duties = own.delegates.get(&key).cloned().unwrap_or_default();
-            let had = duties.len();
-            duties.retain(|duty| theirs.has(&key, duty));
-            let was_upheld = own.upheld.difference(&theirs.upheld).any(|it| it.0 == key);
-            if own.graces.get(&key) != Some(ends) || duties.len() < had || was_upheld {
-                taken.push(format!("key {key}, as a certifier"));
-                own.apply(CustodyChange::Dismiss(key));
-                own.apply(CustodyChange::Grant(key, duties));
-                own.graces.insert(key, ends.clone());
+            if let Some(theirs) = other.client_cas.get(hash).and_then(|it| it.named.as_ref())
+                && let Some(own) = &mut Arc::make_mut(own).named
+            {
+                taken.extend(own.narrow_as(theirs, age));
             }
         }
         taken
@@ -200,7 +230,12 @@ impl Policy {
 }
 
 impl Named {
-    fn narrow_as(&mut self, later: &Self) -> Vec<String> {
+    fn has_newer_keys(&self, backups: &Self, age: Age) -> bool {
+        age == Age::Later || self.as_of_ms > backups.as_of_ms
+    }
+
+    fn narrow_as(&mut self, later: &Self, age: Age) -> Vec<String> {
+        let has_newer_keys = later.has_newer_keys(self, age);
         // With no `..`, so that a new field is not forgotten here.
         let Self {
             name,
@@ -213,12 +248,19 @@ impl Named {
             is_separate: _,
         } = self;
         let mut taken = Vec::new();
-        *as_of_ms = later.as_of_ms.max(*as_of_ms);
+        // † A client that is revoked under one name stays out under the others.
+        twins.extend(&later.twins);
+        presumed_twins.extend(&later.presumed_twins);
         let mut kept = anchors.clone();
-        kept.retain(|id, _| later.anchors.contains_key(id));
-        if (1..anchors.len()).contains(&kept.len()) {
-            taken.push(format!("the withdrawn keys of {name}"));
+        kept.retain(|id, _| !has_newer_keys || later.anchors.contains_key(id));
+        // With no key left, the CA is revoked instead.
+        if !kept.is_empty() {
+            *as_of_ms = later.as_of_ms.max(*as_of_ms);
+            taken.extend((kept != *anchors).then(|| format!("the withdrawn keys of {name}")));
             *anchors = kept;
+        }
+        if age == Age::Unknown {
+            return taken;
         }
         // † A keeper can replace every key.
         if let Some(own) =
@@ -230,17 +272,15 @@ impl Named {
         if let Some((own, theirs)) = tokens.as_mut().zip(later.tokens.as_ref()) {
             own.lifetime_seconds = own.lifetime_seconds.min(theirs.lifetime_seconds);
         }
-        // † A client that is revoked under one name stays out under the others.
-        twins.extend(&later.twins);
-        presumed_twins.extend(&later.presumed_twins);
         taken
     }
 }
 
 #[test]
 fn it_takes_newer_revoked_cas_and_ended_certificates_but_no_destruction() {
-    use super::{ClientId, UriScheme};
+    use super::{ClientCa, ClientId, UriScheme};
     use crate::{
+        custody::CustodyChange,
         format::Format,
         ids::{AppName, Hash, PublicKey},
         trust::TrustRoot,
@@ -284,9 +324,11 @@ fn it_takes_newer_revoked_cas_and_ended_certificates_but_no_destruction() {
 mod tests {
     use super::*;
     use crate::{
+        custody::CustodyChange,
         format::Format,
-        ids::{AppName, PublicKey},
-        policy::ClientId,
+        ids::{AppName, Hash, PublicKey},
+        policy::{ClientCa, ClientId, UriScheme},
+        roots::{Root, RootChange},
         trust::TrustRoot,
     };
 
@@ -367,5 +409,137 @@ mod tests {
         later.apply(PolicyChange::Lapse(expiry));
         assert_eq!(own.cut_off_as(&later, at).len(), 1);
         assert!(own.revoked_clients[&scope].has_outlived(end_ms));
+    }
+
+    fn issuer(key: u8, as_of_ms: u64) -> ClientCa {
+        let named = Named {
+            name: "ci".parse().unwrap(),
+            anchors: [key, key + 1]
+                .map(|it| (ClientId([it; 8]), vec![it]))
+                .into(),
+            as_of_ms,
+            keeper: (key > 1).then(|| "oidc://ci/keeper".into()),
+            tokens: None,
+            twins: Default::default(),
+            presumed_twins: Default::default(),
+            is_separate: false,
+        };
+        ClientCa::named(named, Vec::new())
+    }
+
+    fn root(number: u32, name: &str) -> PolicyChange {
+        PolicyChange::Custody(CustodyChange::Roots(RootChange::Add(Root {
+            number,
+            node_ca: name.into(),
+            client_ca: Vec::new(),
+            copies: Default::default(),
+        })))
+    }
+
+    fn retire(below: u32) -> PolicyChange {
+        PolicyChange::Custody(CustodyChange::Roots(RootChange::Retire(below)))
+    }
+
+    fn renewing(renewers: &[&str]) -> PolicyChange {
+        let mut ca = ClientCa::new(b"own".into(), UriScheme::Native);
+        ca.renewers = renewers.iter().map(|&it| it.into()).collect();
+        PolicyChange::AddClientCa(ca)
+    }
+
+    /// The policy after each step of a history that gives, ends and gives again.
+    fn history() -> Vec<Policy> {
+        let (mut policy, pay, _) = first();
+        let ci = Subject::ClientCa(Hash::of_bytes(&issuer(1, 0).der));
+        let mut steps = vec![
+            PolicyChange::App(pay.clone(), Quota::default()),
+            renewing(&["first"]),
+        ];
+        let mut seconds = 0;
+        let mut word = |revoked| {
+            seconds += 10;
+            Standing {
+                at: Moment(seconds),
+                revoked,
+            }
+        };
+        for (turn, revoked) in [(1, true), (2, false), (4, true), (5, false)] {
+            let (client, scope) = (vec![ClientId([9; 8])], Scope::App(pay.id()));
+            let mark = CustodyChange::MarkRenewals(ClientId([turn; 8]), word(revoked));
+            steps.extend([
+                PolicyChange::Standing(ci.clone(), word(false)),
+                PolicyChange::AddClientCa(issuer(turn, turn.into())),
+                PolicyChange::Custody(mark),
+                root(turn.into(), &format!("root {turn}")),
+                retire(turn.into()),
+                PolicyChange::Clients(
+                    scope,
+                    client,
+                    word(true).at,
+                    revoked.then_some(Expiry::NEVER),
+                    None,
+                ),
+            ]);
+            let subjects = [Subject::App(pay.clone()), Subject::VaultPort, ci.clone()];
+            steps.extend(subjects.map(|it| PolicyChange::Standing(it, word(revoked))));
+        }
+        let after = |change| {
+            policy.apply(change);
+            policy.clone()
+        };
+        steps.into_iter().map(after).collect()
+    }
+
+    #[test]
+    fn a_backup_takes_nothing_from_its_own_past() {
+        let mut history = history();
+        // Rights that only the newest has.
+        let (mut newest, pay) = (history.last().unwrap().clone(), first().1);
+        let app = newest.app_mut(pay);
+        (app.shares).insert("ops".parse().unwrap(), ["db/".into()].into());
+        history.push(newest);
+        for (count, backup) in history.iter().enumerate() {
+            for (step, older) in history[..=count].iter().enumerate() {
+                let mut own = backup.clone();
+                let taken = own.take_endings_of(older, Moment(1000));
+                assert!(taken.is_empty(), "{step} of {count}: {taken:?}");
+                assert!(own == *backup, "{step} of {count}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_ending_is_taken_also_from_a_policy_that_is_not_known_to_be_later() {
+        let mut count = 0;
+        for pair in history().windows(2) {
+            let [mut proven, mut unproven] = [(); 2].map(|()| pair[0].clone());
+            let taken = proven.cut_off_as(&pair[1], Moment(1000));
+            count += taken.len();
+            let is_first_root = pair[1].custody.roots.retired_below == 1;
+            if unproven.take_endings_of(&pair[1], Moment(1000)) != taken {
+                // Nothing shows whose first root that is.
+                assert!(is_first_root, "{taken:?}");
+            }
+        }
+        assert!(count >= 12, "{count}");
+    }
+
+    #[test]
+    fn a_root_that_a_restored_cluster_has_given_up_renews_no_more() {
+        let policy = |changes: Vec<_>| {
+            let mut policy = first().0;
+            changes.into_iter().for_each(|it| policy.apply(it));
+            policy
+        };
+        let backup = policy(vec![renewing(&["first"]), root(1, "second")]);
+        let all = renewing(&["first", "second", "new"]);
+        for (changes, below) in [
+            (vec![all.clone()], 0),
+            (vec![renewing(&["second", "new"])], 1),
+            (vec![all, root(1, "newer"), retire(1)], 2),
+        ] {
+            let mut own = backup.clone();
+            own.cut_off_as(&policy(changes), Moment::default());
+            assert_eq!(own.custody.roots.retired_below, below);
+        }
     }
 }

@@ -2,9 +2,8 @@
 
 use std::thread;
 
-use kedge_backup::{Base, Label, Packed, Packer, Writer};
+use kedge_backup::{BackupMark, Base, Label, Packed, Packer, Writer};
 use kedge_core::{
-    branches::Mark,
     ids::Nonce,
     policy::{PolicyChange, Standing, Subject},
     trust::TrustRoot,
@@ -68,7 +67,7 @@ impl Gate {
         }
         let label = Label {
             lost_app,
-            mark: Some(Mark::of_block(&header)),
+            mark: Some(BackupMark::of(&header, view)),
             id: Nonce::random(rng),
             cluster: trust.cluster(),
             secret: secret.hash(),

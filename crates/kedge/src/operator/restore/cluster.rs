@@ -123,6 +123,7 @@ fn begin(
     );
     let policy = Arc::make_mut(&mut view.policy);
     policy.custody.edit().is_drill = purpose != Purpose::Replacement;
+    policy.custody.edit().origins.extend(label.origin());
     // † A plain HTTP client is moved by hand, where `repoint` can't refuse.
     if purpose == Purpose::Drill {
         let (at, revoked) = (Moment::default(), true);
@@ -212,6 +213,9 @@ fn first_version(era: u32, backup_ms: u64, now_ms: u64) -> u64 {
 /// All that the old admins ruled about apps and clients stays. Who runs the cluster is new.
 fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8], time_ms: u64) {
     let new = Policy::clone(&view.policy);
+    // Renewals are on or off for all of a cluster's own CAs together.
+    let (renews, old) = (old.renews(), old.clone());
+    // With no `..`, so that a new kind of right is not restored by default. `Policy::cut_off_as` must know it too.
     let mut policy = Policy {
         admins: new.admins,
         successions: new.successions,
@@ -220,7 +224,18 @@ fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8], time_ms: u64) {
         excuses_absent: new.excuses_absent,
         custody: new.custody,
         corrected_at_height: 0,
-        ..old.clone()
+        releases: old.releases,
+        banned_platforms: old.banned_platforms,
+        revoked_issuers: old.revoked_issuers,
+        client_cas: old.client_cas,
+        apps: old.apps,
+        revoked_cas: old.revoked_cas,
+        revoked_clients: old.revoked_clients,
+        standings: old.standings,
+        generations: old.generations,
+        time_corrections: old.time_corrections,
+        drop_silent_above: old.drop_silent_above,
+        vault: old.vault,
     };
     let roots = &old.custody.roots;
     let cas = (policy.client_cas.values_mut()).chain(policy.revoked_cas.values_mut());
@@ -233,8 +248,6 @@ fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8], time_ms: u64) {
         renewers.retain(|it| !roots.has_retired(it));
         renewers.push(registry_ca.into());
     }
-    // Renewals are on or off for all of a cluster's own CAs together.
-    let renews = old.renews();
     for (hash, mut own) in new.client_cas {
         (Arc::make_mut(&mut own).renewers).extend(renews.then(|| registry_ca.into()));
         policy.client_cas.insert(hash, own);

@@ -153,8 +153,10 @@ impl Restore {
         let contents = &mut opened.contents;
         let serves = old::serves(profile.clone(), &contents.label);
         let purpose = purpose.check(serves)?;
-        let since = revoked::Since::take(profile.clone(), &contents.label, &mut contents.policy);
+        let mut since =
+            revoked::Since::take(profile.clone(), &contents.label, &mut contents.policy);
         let earlier = cluster::EarlierClusters::of(&opened, profile, since.era)?;
+        since.heed_restore_in(earlier.restored_era()?);
         let nodes = self.nodes.into_iter().map(options).collect();
         let mut report = cluster::restore(&init, nodes, opened, purpose, &earlier)?;
         since.add_to(&mut report);
