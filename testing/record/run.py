@@ -81,7 +81,7 @@ HOOKS = [
     ),
     (
         "crates/witness/src/lib.rs",
-        "pub fn receive(&mut self, request: Request) -> Option<&Record> {\n",
+        "pub fn receive(&mut self, request: Request) -> Option<Record> {\n",
         "kedge_core::wire::encode(&request);\n",
     ),
 ]

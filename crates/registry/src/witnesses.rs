@@ -16,6 +16,7 @@ pub(crate) use cover::Cover;
 use forecast::Forecast;
 use kedge_consensus::Position;
 use kedge_core::{
+    format::Format,
     ids::IncarnationId,
     session::{ToNode, Witnessed},
     witnesses::{Edition, Witness, WitnessId},
@@ -48,6 +49,8 @@ pub(crate) struct Witnessing {
     since: Option<Duration>,
     /// Those that an order would name, and when it last came.
     candidates: (Vec<Witness>, Duration),
+    /// When a raise began to ask for their formats. It does so for [`CANDIDATES_LAPSE`].
+    raise_at: Option<Duration>,
     /// The key nodes that wait to hear of a higher version than this.
     askers: BTreeMap<IncarnationId, u64>,
 }
@@ -108,6 +111,7 @@ impl Registry {
         if now >= it.candidates.1 + CANDIDATES_LAPSE {
             it.candidates.0.clear();
         }
+        it.raise_at.take_if(|at| now >= *at + CANDIDATES_LAPSE);
         if it.asked(state).next().is_none() {
             if it.since.is_some() {
                 *it = Witnessing::default();
@@ -166,15 +170,23 @@ impl Registry {
             .flatten()
             .map(|it| self.signed(it));
         let claim = it.open_claim(state);
+        // † One that can't read the cluster's notes must not pass for one that answers.
+        let ask = match state.view.format >= Format::V8 {
+            true => Request::AskFormat,
+            false => Request::Ask,
+        };
         let request = |id: &WitnessId| match (claim, &note) {
             // One that is no member yet must not be claimed, nor told.
-            _ if state.witnesses().all().all(|it| it.id != *id) => Request::Ask,
+            _ if state.witnesses().all().all(|it| it.id != *id) => ask.clone(),
             (Some(claim), _) => Request::Claim(claim),
             (None, Some(note)) if lacks_news(id) => note.clone(),
-            (None, _) => Request::Ask,
+            (None, _) => ask.clone(),
         };
         let asked = Vec::from_iter(it.asked(state).cloned());
-        let requests = Vec::from_iter(asked.iter().map(|it| (it.clone(), request(&it.id))));
+        let mut requests = Vec::from_iter(asked.iter().map(|it| (it.clone(), request(&it.id))));
+        if it.raise_at.is_some() {
+            requests.extend(asked.iter().map(|it| (it.clone(), Request::AskFormat)));
+        }
         for (witness, request) in requests {
             self.ask_through_others(witness.id, &request);
             self.outputs.push_back(Output::ToWitness(witness, request));
@@ -278,6 +290,26 @@ impl Registry {
                 it.address
             ))
         })
+    }
+
+    /// Whether all have said that they read the format. Fails once one has had its time for that.
+    pub(crate) fn do_witnesses_read(&mut self, format: Format) -> Result<bool, String> {
+        let (state, now) = (self.group.machine(), self.timer.now());
+        let it = &mut self.witnessing;
+        let mut all = state.witnesses().all();
+        let Some(witness) = all.find(|witness| !it.records.reads(&witness.id, format, now)) else {
+            return Ok(true);
+        };
+        if it.raise_at.is_none() {
+            it.ask_now();
+        }
+        match now < *it.raise_at.get_or_insert(now) + STALLED_AFTER {
+            true => Ok(false),
+            false => Err(format!(
+                "the witness at {} is silent, or can't read format {format}: start or upgrade it first",
+                witness.address
+            )),
+        }
     }
 
     pub(crate) fn silent_among<'a>(

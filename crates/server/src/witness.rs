@@ -112,7 +112,7 @@ async fn serve(config: WitnessConfig, home: Arc<Home>, path_check: data::PathChe
                 Input::Message(from, ToWitness::Request(request)) => {
                     replicas.insert(from.id);
                     if let Some(record) = witness.receive(request) {
-                        network.reply(from.id, wire::encode(record).into());
+                        network.reply(from.id, wire::encode(&record).into());
                     }
                 }
                 Input::Message(from, ToWitness::Tidings(tidings)) => {

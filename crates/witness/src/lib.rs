@@ -5,6 +5,7 @@
 pub mod file;
 mod record;
 
+use kedge_core::format::Format;
 pub use record::{Claim, Note, Rank, Record, Request, Written};
 
 /// Feed it with `receive` and `stored`, and after each of those call `next_write`.
@@ -26,8 +27,12 @@ impl Witness {
     }
 
     /// Takes a request from one of its cluster's attested replicas. Returns the answer, unless that follows `stored`.
-    pub fn receive(&mut self, request: Request) -> Option<&Record> {
-        (!self.record.take(request)).then_some(&self.durable)
+    pub fn receive(&mut self, request: Request) -> Option<Record> {
+        let reads = matches!(request, Request::AskFormat).then_some(Format::NEWEST);
+        (!self.record.take(request)).then(|| Record {
+            reads,
+            ..self.durable.clone()
+        })
     }
 
     /// A record to write and sync, one at a time. Whatever arrives meanwhile goes into the next.

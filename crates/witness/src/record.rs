@@ -3,6 +3,7 @@
 use kedge_core::{
     branches::Mark,
     crypto::{Signed, Statement},
+    format::Format,
     ids::{Hash, Nonce, PublicKey},
     witnesses::Witnesses,
 };
@@ -62,6 +63,9 @@ pub struct Record {
     /// The highest that it has heard of.
     pub claim: Claim,
     pub note: Option<Signed<Note>>,
+    /// The witness's newest format. Only the answer to [`Request::AskFormat`] has it.
+    #[serde(with = "kedge_core::format::since_8")]
+    pub reads: Option<Format>,
 }
 
 /// Each is answered by the [`Record`].
@@ -70,6 +74,8 @@ pub enum Request {
     Ask,
     Claim(Claim),
     Note(Box<Signed<Note>>),
+    /// A witness of release 0.7.0 can't read this, and so stays silent.
+    AskFormat,
 }
 
 impl Record {
@@ -89,7 +95,7 @@ impl Record {
                 }
                 (self.claim, self.note) = (rank.claim, Some(*note));
             }
-            Request::Ask | Request::Claim(_) => return false,
+            Request::Ask | Request::AskFormat | Request::Claim(_) => return false,
         }
         true
     }

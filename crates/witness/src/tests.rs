@@ -68,7 +68,7 @@ fn a_witness_tells_only_what_its_disk_has() {
     assert!(witness.next_write().is_some());
     assert_eq!(witness.receive(note(1, 6)), None);
     assert_eq!(witness.next_write(), None);
-    assert_eq!(witness.receive(Request::Ask), Some(&Record::default()));
+    assert_eq!(witness.receive(Request::Ask), Some(Record::default()));
     assert_eq!(witness.stored().rank().index, 5);
     assert_eq!(witness.next_write().map(|it| it.rank().index), Some(6));
 }

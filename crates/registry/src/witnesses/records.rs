@@ -3,6 +3,7 @@
 use std::{cell::OnceCell, collections::BTreeMap, time::Duration};
 
 use kedge_core::{
+    format::Format,
     trust::TrustRoot,
     witnesses::{Witness, WitnessId},
 };
@@ -19,14 +20,17 @@ pub(crate) struct Records(BTreeMap<WitnessId, Heard>);
 struct Heard {
     record: Record,
     at: Duration,
+    /// Its newest format, and when it last said so.
+    reads: Option<(Format, Duration)>,
     /// Of its note. Only one that is ahead of the state is checked.
     is_signed: OnceCell<bool>,
 }
 
 impl Records {
-    pub fn hear(&mut self, id: WitnessId, record: Record, now: Duration) {
+    pub fn hear(&mut self, id: WitnessId, mut record: Record, now: Duration) {
         let known = self.0.entry(id).or_default();
         known.at = now;
+        known.reads = (record.reads.take().map(|it| (it, now))).or(known.reads);
         // Messages can pass each other.
         if (record.claim, record.rank()) > (known.record.claim, known.record.rank()) {
             (known.record, known.is_signed) = (record, OnceCell::new());
@@ -43,6 +47,12 @@ impl Records {
 
     pub fn answers(&self, id: &WitnessId, now: Duration) -> bool {
         self.heard_at(id).is_some_and(|at| now < at + SILENT_AFTER)
+    }
+
+    /// An earlier answer proves nothing, since the witness may have got its former release back.
+    pub fn reads(&self, id: &WitnessId, format: Format, now: Duration) -> bool {
+        let said = self.0.get(id).and_then(|it| it.reads);
+        said.is_some_and(|(reads, at)| reads >= format && now < at + SILENT_AFTER)
     }
 
     pub fn claim(&self, id: &WitnessId) -> Option<Claim> {

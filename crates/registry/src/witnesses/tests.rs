@@ -60,7 +60,15 @@ fn records(key: &SigningKey, keys: &Keys, state: &State, claim: Claim, rank: Ran
     let note = Some(key.sign(&keys.trust.cluster(), note));
     for number in 0..2 {
         let note = note.clone();
-        records.hear(id(number), Record { claim, note }, NOW);
+        records.hear(
+            id(number),
+            Record {
+                claim,
+                note,
+                reads: None,
+            },
+            NOW,
+        );
     }
     records
 }

@@ -34,7 +34,7 @@ pub fn reboot_replica(world: &mut World, slot: usize, release: kedge_core::ids::
 fn the_format_rises_only_once_every_node_reads_it_and_then_keeps_old_nodes_out() {
     let mut world = before_the_raise();
     reboot_node(&mut world, 1, OLD_RELEASE);
-    world.must_refuse(RAISE, "not known to read format 7");
+    world.must_refuse(RAISE, "not known to read format 8");
     reboot_node(&mut world, 1, RELEASE);
     let unknown = Format(Format::NEWEST.0 + 1);
     let why = format!("can't read format {unknown}");
@@ -46,7 +46,7 @@ fn the_format_rises_only_once_every_node_reads_it_and_then_keeps_old_nodes_out()
 
     let seated = world.slot(1);
     reboot_node(&mut world, 1, OLD_RELEASE);
-    assert!(matches!(world.denial(1), Some(Refusal::Rejected(why)) if why.contains("format, 7")));
+    assert!(matches!(world.denial(1), Some(Refusal::Rejected(why)) if why.contains("format, 8")));
     assert!(world.nodes[1].boot.keys.is_empty());
     assert_eq!(world.slot(1), seated);
     reboot_node(&mut world, 1, RELEASE);

@@ -1,5 +1,6 @@
 //! What waits for the witnesses.
 
+use kedge_core::{format::Format, ids::IncarnationId, witnesses::Witness};
 use kedge_registry::admin::{Action, Answer};
 
 use crate::{
@@ -40,4 +41,43 @@ fn after_a_gap_nothing_is_served_before_the_witnesses_have_answered() {
     assert_eq!(world.sequencer(), None);
     world.witnesses = off;
     world.await_anchors(3000);
+}
+
+#[test]
+fn the_format_rises_only_once_every_witness_reads_it() {
+    let mut world = World::at_format(3, Format::V7).with_members(3);
+    world.name_witnesses();
+    let raise = || Action::RaiseFormat(Format::V8);
+    world.old_witness = Some(IncarnationId([2; 32]));
+    world.must_refuse(raise(), "is silent, or can't read format 8");
+    // What the others said then counts no more.
+    world.run(10_000);
+    world.old_witness = Some(IncarnationId([3; 32]));
+    world.must_refuse(raise(), "is silent, or can't read format 8");
+    world.run(10_000);
+    world.old_witness = None;
+    world.must(raise());
+    assert_eq!(world.view().format, Format::V8);
+}
+
+#[test]
+fn no_witness_is_named_that_cannot_read_the_format() {
+    let mut world = World::serving(3);
+    world.name_witnesses();
+    let ids = [1, 2, 4].map(|it| IncarnationId([it; 32]));
+    let new = kedge_witness::Witness::new(Default::default());
+    world.witnesses.insert(ids[2], new);
+    world.old_witness = Some(ids[2]);
+    let address = || "host:1".into();
+    let members = ids.map(|id| Witness {
+        id,
+        address: address(),
+    });
+    let order = world.draft(Action::SetWitnesses(members.into()));
+    let order = world.keys.endorse(order);
+    let answer = world.submit(&order, 5);
+    let waits = matches!(&answer, Answer::Pending(why) if why.contains("its release"));
+    assert!(waits, "{answer:?}");
+    world.old_witness = None;
+    assert!(matches!(world.submit(&order, 5), Answer::Done { .. }));
 }

@@ -115,7 +115,7 @@ impl World {
         let (record, hearers) = match input {
             WitnessInput::Request(from, bytes) => {
                 process.replicas.insert(from);
-                (process.witness.receive(decode(&bytes)).cloned(), vec![from])
+                (process.witness.receive(decode(&bytes)), vec![from])
             }
             WitnessInput::Stored(boot) if boot == host.boots => {
                 host.disk = process.storing.take().expect("one was started");

@@ -59,6 +59,8 @@ pub struct World {
     pub written: u64,
     /// Those that run. Each stores and answers at once.
     pub witnesses: BTreeMap<IncarnationId, kedge_witness::Witness>,
+    /// It runs release 0.7.0.
+    pub old_witness: Option<IncarnationId>,
     /// The epoch by which each petition was heard.
     pub hearings: Vec<u64>,
 }
@@ -155,6 +157,7 @@ impl World {
             version: None,
             written: 0,
             witnesses: BTreeMap::new(),
+            old_witness: None,
             hearings: Vec::new(),
             keys,
             rng,
@@ -492,10 +495,13 @@ impl World {
             Output::ToNode(to, message) => (to, message),
             Output::Hear(hearing) => return self.hearings.push(hearing.view.epoch),
             Output::ToWitness(to, request) => {
-                if let Some(witness) = self.witnesses.get_mut(&to.id) {
-                    witness.receive(request);
+                let is_unread = self.old_witness == Some(to.id)
+                    && matches!(request, kedge_witness::Request::AskFormat);
+                if let Some(witness) = self.witnesses.get_mut(&to.id).filter(|_| !is_unread) {
+                    let answer = witness.receive(request);
                     witness.next_write();
-                    let (record, clock) = (witness.stored().clone(), self.clock(slot));
+                    let stored = witness.stored().clone();
+                    let (record, clock) = (answer.unwrap_or(stored), self.clock(slot));
                     (self.process(slot).unwrap()).receive_witness(clock, to.id, record);
                 }
                 return;
