@@ -18,7 +18,7 @@ use serde_json::json;
 
 fn opens_whole(release: &str) {
     let mut cluster = archive::unpack(&archive_of(release));
-    let _witnesses = Witnesses::run(&cluster);
+    let _witnesses = Witnesses::run(&mut cluster);
     cluster.run_again(KEDGE);
     let known = Known::read(&cluster);
     let asker = Asker::new(KEDGE.as_ref(), &cluster);
@@ -91,8 +91,8 @@ fn the_cluster_of_0_7_0_opens_whole() {
 
 #[test]
 fn the_cluster_of_0_7_0_starts_by_its_witnesses_without_the_slot_that_was_off_duty() {
-    let cluster = archive::unpack(&archive_of("0.7.0"));
-    let _witnesses = Witnesses::run(&cluster);
+    let mut cluster = archive::unpack(&archive_of("0.7.0"));
+    let _witnesses = Witnesses::run(&mut cluster);
     let folders = ["registry-0", "registry-1", "node-0", "node-1", "node-2"];
     allow_this_build(&cluster, "dev/cluster", &folders);
     let _servers = Vec::from_iter(folders.iter().chain(&["authority-0"]).map(|folder| {
@@ -100,8 +100,15 @@ fn the_cluster_of_0_7_0_starts_by_its_witnesses_without_the_slot_that_was_off_du
         Running::serve(role, &cluster.path("dev/cluster").join(folder))
     }));
     let demo = || kedge(cluster.path(DEMO));
+    let mut said = String::new();
     wait_until("the last write", || {
-        demo().args(["get", "last"]).run().text() == "write"
+        let is_served = demo().args(["get", "last"]).run().text() == "write";
+        let status = cluster.admin(&["status"]).text();
+        if !is_served && status != said {
+            eprintln!("{status}");
+            said = status;
+        }
+        is_served
     });
     demo().args(["put", "new"]).feed(b"x").ok();
     let status = cluster.admin(&["status", "--json"]).json();

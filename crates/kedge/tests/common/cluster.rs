@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
+    fs::{self, File},
     path::{Path, PathBuf},
     process::Command,
     thread,
@@ -20,6 +20,8 @@ pub struct Cluster {
     pub dev: Running,
     restarted: Vec<Running>,
     folder: TempDir,
+    /// A lock that is held until every server has ended.
+    pub turn: Option<File>,
 }
 
 /// `cluster.json`
@@ -100,6 +102,7 @@ impl Cluster {
             dev: run_dev(executable, folder.path(), arguments),
             restarted: Vec::new(),
             folder,
+            turn: None,
         }
     }
 
@@ -205,10 +208,9 @@ impl Drop for Cluster {
         self.restarted.clear();
         self.dev.stop(Signal::TERM);
         if thread::panicking() {
-            let logs = [self.path("dev/logs"), self.path("")].map(fs::read_dir);
-            let logs = logs
+            let logs = ["", "dev/logs", "dev/cluster", "drill", "witnesses"]
                 .into_iter()
-                .flatten()
+                .flat_map(|it| fs::read_dir(self.path(it)))
                 .flatten()
                 .flatten()
                 .map(|it| it.path());

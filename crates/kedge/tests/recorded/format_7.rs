@@ -111,14 +111,14 @@ impl Recorder {
     }
 
     /// They are not `kedge dev`'s, whose ports change when an archive is opened, since the registry stores their addresses.
-    pub fn name_witnesses(&self) -> Witnesses {
+    pub fn name_witnesses(&mut self) -> Witnesses {
         fs::create_dir(self.cluster.path("witnesses")).unwrap();
         let addresses = WITNESSES.map(|folder| {
             let address = format!("{}:7420", own_ip());
             self.admin(&format!("witness new --address {address} --out {folder}"));
             (folder, address)
         });
-        let witnesses = Witnesses::run(&self.cluster);
+        let witnesses = Witnesses::run(&mut self.cluster);
         let names = addresses.map(|(folder, address)| {
             let file = self.cluster.path(folder).join("data/id");
             let id = wait_for("a witness", || fs::read_to_string(&file).ok());

@@ -46,24 +46,21 @@ pub fn run_the_drill(cluster: &Cluster) -> [Running; 3] {
 /// Those that a cluster's folder has, running.
 pub struct Witnesses {
     _running: Vec<Running>,
-    /// An archive's have fixed addresses, so its clusters take turns.
-    _turn: Option<File>,
 }
 
 impl Witnesses {
-    pub fn run(cluster: &Cluster) -> Self {
+    /// An archive's have fixed addresses, so its clusters take turns. One that outlasted its turn would tell the next
+    /// one's witnesses of a later state, and that cluster would then have gone back.
+    pub fn run(cluster: &mut Cluster) -> Self {
         let folders = WITNESSES.map(|it| cluster.path(it));
-        let turn = fs::read_to_string(folders[0].join("data/id"))
-            .ok()
-            .map(|id| {
-                let file =
-                    File::create(env::temp_dir().join(format!("kedge-witness-{}", id.trim())));
-                file.and_then(|it| it.lock().map(|()| it)).unwrap()
-            });
+        if let Ok(id) = fs::read_to_string(folders[0].join("data/id")) {
+            let lock = env::temp_dir().join(format!("kedge-witness-{}", id.trim()));
+            let file = cluster.turn.insert(File::create(lock).unwrap());
+            file.lock().unwrap();
+        }
         let folders = folders.iter().filter(|it| it.exists());
         Self {
             _running: folders.map(|it| Running::serve("witness", it)).collect(),
-            _turn: turn,
         }
     }
 }
