@@ -144,7 +144,7 @@ fn it_waits_for_the_order_and_then_opens_whole(name: &str) {
     raise(&cluster);
     known.check(&cluster);
     let log = cluster.admin(&["admin", "log"]).ok();
-    assert!(log.contains("create app last") && log.contains("raise the format to 7"));
+    assert!(log.contains("create app last") && log.contains("raise the format to 8"));
     let profile = fs::read_to_string(&cluster.manifest.admin).unwrap();
     assert!(!profile.contains("ADMIN KEY"), "it has the registry's root");
     cluster.admin(&["backup", "--out", "backup"]).ok();

@@ -106,7 +106,7 @@ fn the_raise_names_an_app_whose_old_client_runs_and_passes_once_that_has_gone() 
     }
     drop(client);
     cluster.admin(&["format", "raise"]).ok();
-    assert_eq!(cluster.status()["format"], 7);
+    assert_eq!(cluster.status()["format"], 8);
 }
 
 #[test]

@@ -1,7 +1,8 @@
-//! The rolling upgrade from the real release 0.6.0, under load from its own clients.
+//! The rolling upgrade from the real releases 0.6.0 and 0.7.0, under load from their own clients.
 
 use std::{
     fs,
+    ops::Range,
     path::Path,
     process::Command,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
@@ -14,6 +15,8 @@ use crate::common::{
     wait_for, wait_until,
 };
 use rustix::process::Signal;
+
+const WITH_WITNESSES: &[&str] = &["--nodes", "3", "--witnesses", "3"];
 
 /// The old library, in a process that outlives every server.
 fn old_agent(old: &Old, cluster: &Cluster) -> (Running, Curl) {
@@ -111,6 +114,10 @@ impl Drop for SetOnDrop<'_> {
 
 fn restart_as(cluster: &mut Cluster, index: usize, executable: &Path) -> Server {
     let server = servers(cluster).swap_remove(index);
+    replace(cluster, server, executable)
+}
+
+fn replace(cluster: &mut Cluster, server: Server, executable: &Path) -> Server {
     let unreadable = metric(&server, "kedge_link_unreadable_messages_total");
     assert_eq!(unreadable, Some(0.0), "{}", server.log.display());
     cluster.stop(&server, Signal::TERM);
@@ -120,13 +127,27 @@ fn restart_as(cluster: &mut Cluster, index: usize, executable: &Path) -> Server 
 
 #[test]
 fn a_cluster_rolls_from_the_last_release_and_back_and_then_raises_its_format() {
+    let old = Old::of_format(7);
+    roll_back_and_forth_and_raise(&old, Cluster::of_release(&old.executable));
+}
+
+#[test]
+fn so_does_one_with_witnesses() {
+    let old = Old::of_format(7);
+    let cluster = Cluster::of_release_with(&old.executable, WITH_WITNESSES);
+    let cluster = roll_back_and_forth_and_raise(&old, cluster);
+    assert_eq!(cluster.status()["guarantee"], "witnesses");
+}
+
+#[test]
+fn so_does_one_of_0_6_0() {
     let old = Old::of_format(6);
     roll_back_and_forth_and_raise(&old, Cluster::of_release(&old.executable));
 }
 
 /// Its trust root is of format 1, and its logs begin at format 4.
 #[test]
-fn so_does_a_cluster_of_the_first_release_that_the_last_has_migrated() {
+fn so_does_a_cluster_of_the_first_release_that_0_6_0_has_migrated() {
     let old = Old::of_format(6);
     let cluster = archive::open_with(&archive::archives().join("0.1.0.tar.gz"), &old.executable);
     wait_until("format 6", || {
@@ -138,11 +159,25 @@ fn so_does_a_cluster_of_the_first_release_that_the_last_has_migrated() {
     assert_eq!(read(&roll_back_and_forth_and_raise(&old, cluster)), before);
 }
 
-/// A roll leaves out all that servers store and send only after a power cut, or in a recovery.
 #[test]
 fn the_last_release_goes_on_from_this_ones_cold_start_and_recovery() {
-    let old = Old::of_format(6);
-    let mut cluster = Cluster::of_release(&old.executable);
+    goes_on_from_this_release(7, &["--nodes", "3"]);
+}
+
+#[test]
+fn it_goes_on_with_witnesses_too() {
+    goes_on_from_this_release(7, WITH_WITNESSES);
+}
+
+#[test]
+fn release_0_6_0_goes_on_too() {
+    goes_on_from_this_release(6, &["--nodes", "3"]);
+}
+
+/// A roll leaves out all that servers store and send only after a power cut, or in a recovery.
+fn goes_on_from_this_release(format: u8, layout: &[&str]) {
+    let old = Old::of_format(format);
+    let mut cluster = Cluster::of_release_with(&old.executable, layout);
     for (round, executable) in [KEDGE.as_ref(), &*old.executable]
         .repeat(2)
         .iter()
@@ -166,14 +201,20 @@ fn the_last_release_goes_on_from_this_ones_cold_start_and_recovery() {
             cluster.await_safe();
         }
         facts.check(&cluster);
-        assert_eq!(cluster.status()["format"], 6);
+        assert_eq!(cluster.status()["format"], old.format);
         old.admin(&cluster, &["admin", "log"]).ok();
     }
 }
 
 #[test]
 fn either_releases_command_names_the_member_that_eithers_registry_waits_for() {
-    let old = Old::of_format(6);
+    [6, 7]
+        .map(Old::of_format)
+        .iter()
+        .for_each(name_the_awaited_member);
+}
+
+fn name_the_awaited_member(old: &Old) {
     let mut cluster = Cluster::of_release(&old.executable);
     hand_out(
         &cluster,
@@ -228,12 +269,22 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
             facts.check(cluster);
             run_errands(old, cluster, &format!("backup-{orders}"));
         };
+        let roll_witnesses = |cluster: &mut Cluster, which: Range<usize>, executable: &Path| {
+            let witnesses = cluster.manifest.witnesses.clone();
+            for witness in witnesses.get(which).unwrap_or_default() {
+                replace(cluster, witness.clone(), executable);
+                old.admin(cluster, &["status", "--wait", "2m"]).ok();
+                await_progress();
+            }
+        };
         let raise = |cluster: &Cluster| cluster.admin(&["format", "raise"]);
         cluster.restart_authority_as(new);
+        roll_witnesses(cluster, 0..3, new);
         roll(cluster, &[0, 1, 2, 3, 4], new);
         raise(cluster).fails(1, "registry slot 2");
         roll(cluster, &[5], new);
         cluster.restart_authority_as(&old.executable);
+        roll_witnesses(cluster, 0..3, &old.executable);
         roll(cluster, &[5, 4, 3, 2, 1, 0], &old.executable);
         roll(cluster, &[1, 3, 5, 0, 2], new);
         raise(cluster).fails(1, "the authority at");
@@ -241,8 +292,15 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
         let refused = wait_for("the replicas to ask the authority again", || {
             Some(raise(cluster)).filter(|it| !it.stderr.contains("the authority at"))
         });
-        refused.fails(1, "not known to read format 7");
+        refused.fails(1, "not known to read format 8");
         roll(cluster, &[4], new);
+        roll_witnesses(cluster, 0..2, new);
+        if let Some(last) = cluster.manifest.witnesses.last().cloned() {
+            raise(cluster).fails(1, &format!("the witness at {}", last.address));
+            // It has met the question that it can't read.
+            cluster.stop(&last, Signal::TERM);
+            start_as(cluster, &last, new);
+        }
         assert_eq!(cluster.status()["format"], old.format);
         let names_risks = |cluster: &Cluster| {
             let findings = cluster.status()["findings"].to_string();
@@ -252,14 +310,14 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
         wait_for("the raise", || {
             (raise(cluster).code == Some(0)).then_some(())
         });
-        assert_eq!(cluster.status()["format"], 7);
+        assert_eq!(cluster.status()["format"], 8);
         assert!(!names_risks(cluster));
         await_progress();
         facts.check(cluster);
 
         let sayings = [
-            "can't read this cluster's format, 7",
-            "the log file has format 7",
+            "can't read this cluster's format, 8",
+            "the log file has format 8",
         ];
         for (index, saying) in sayings.into_iter().enumerate() {
             await_log(&restart_as(cluster, index, &old.executable), saying);
@@ -281,9 +339,16 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
 }
 
 #[test]
-fn the_last_releases_clients_work_with_a_new_cluster() {
-    let (old, mut cluster) = (&Old::of_format(6), Cluster::start());
-    assert_eq!(cluster.status()["format"], 7);
+fn earlier_releases_clients_work_with_a_new_cluster() {
+    [6, 7]
+        .map(Old::of_format)
+        .iter()
+        .for_each(ask_a_new_cluster);
+}
+
+fn ask_a_new_cluster(old: &Old) {
+    let mut cluster = Cluster::start();
+    assert_eq!(cluster.status()["format"], 8);
     under_load(old, &mut cluster, |cluster, _| {
         let derive = |mut kedge: Command| kedge.args(["derive", "db/main"]).run().ok();
         let profile = &cluster.manifest.apps["demo"].profile;
@@ -307,7 +372,13 @@ fn the_last_releases_clients_work_with_a_new_cluster() {
 
 #[test]
 fn an_earlier_releases_audit_cursor_goes_on_after_a_cold_start() {
-    let old = Old::of_format(6);
+    [6, 7]
+        .map(Old::of_format)
+        .iter()
+        .for_each(go_on_from_a_cursor);
+}
+
+fn go_on_from_a_cursor(old: &Old) {
     let mut cluster = Cluster::of_release(&old.executable);
     cluster.run_again(&old.executable);
     let export = ["audit", "export", "--cursor", "place"];

@@ -146,11 +146,11 @@ def test_what_does_not_end_is_told_apart_from_a_wrong_answer():
 
 
 def upgrade():
-    """From 0.6.0, unless this copy has no history. `./test` then says so, and fails in CI."""
-    has_it = ["git", "cat-file", "-e", "51c9e582"]
+    """From 0.7.0, unless this copy has no history. `./test` then says so, and fails in CI."""
+    has_it = ["git", "cat-file", "-e", "258fb042"]
     if subprocess.run(has_it, cwd=ROOT, check=False).returncode:
         return []
-    build = [ROOT / "testing/build-release", "51c9e582"]
+    build = [ROOT / "testing/build-release", "258fb042"]
     return ["--upgrade-from", subprocess.check_output(build, text=True).strip()]
 
 

@@ -17,7 +17,7 @@ impl Old {
     /// The release that introduced this format.
     pub fn of_format(format: u8) -> Self {
         let commit = [
-            "aac122a", "60f6308", "9fd50b1", "22fe5257", "15fab2f7", "51c9e582",
+            "aac122a", "60f6308", "9fd50b1", "22fe5257", "15fab2f7", "51c9e582", "258fb042",
         ][usize::from(format) - 1];
         let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/build-release");
         let executable = Command::new(script).arg(commit).run().ok().trim().into();
@@ -32,6 +32,8 @@ impl Old {
 
     pub fn admin(&self, cluster: &Cluster, arguments: &[&str]) -> Ran {
         let mut command = self.command(&cluster.manifest.admin);
+        // The tests revoke instances that nobody has issued.
+        command.env("KEDGE_ISSUED_ELSEWHERE", "1");
         command.current_dir(cluster.path("")).args(arguments).run()
     }
 }

@@ -113,7 +113,7 @@ fn a_replica_of_0_6_0_opens_no_migrated_log_and_joins_no_migrated_cluster() {
     // So that the cluster stays at format 6.
     cluster.restart_authority_as(&last.executable);
     await_held(&cluster);
-    (cluster.admin(&["format", "raise"])).fails(1, "can't read format 7");
+    (cluster.admin(&["format", "raise"])).fails(1, "can't read format 8");
     assert_eq!(cluster.status()["format"], 6);
 
     let replica = cluster.manifest.registry[2].clone();
