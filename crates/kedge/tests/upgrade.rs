@@ -10,7 +10,7 @@ use std::{
 };
 
 use crate::common::{
-    Cluster, Curl, KEDGE, Run, Running, Server, archive, metric,
+    Cluster, Curl, KEDGE, Ran, Run, Running, Server, archive, metric,
     old::{Facts, Old, await_log, hand_out, servers, start_as},
     wait_for, wait_until,
 };
@@ -383,14 +383,8 @@ fn go_on_from_a_cursor(old: &Old) {
     cluster.run_again(&old.executable);
     let export = ["audit", "export", "--cursor", "place"];
     cluster.curl("demo", 0).put("before", "1").ok();
-    wait_until("its record", || {
-        old.admin(&cluster, &export).ok().contains("before")
-    });
-    cluster.run_again(KEDGE);
-    cluster.curl("demo", 0).put("after", "2").ok();
-    wait_until("the next record", || {
-        // The old nodes were killed, which an export may rightly report, once.
-        let ran = cluster.admin(&export);
+    // The nodes were killed, which an export may rightly report, once.
+    let lines_of = |ran: Ran| {
         let lines = ran.text();
         let code = if lines.contains(r#""event":"unclosed""#) {
             3
@@ -398,6 +392,15 @@ fn go_on_from_a_cursor(old: &Old) {
             0
         };
         assert_eq!(ran.code, Some(code), "{lines}");
+        lines
+    };
+    wait_until("its record", || {
+        lines_of(old.admin(&cluster, &export)).contains(r#""before""#)
+    });
+    cluster.run_again(KEDGE);
+    cluster.curl("demo", 0).put("after", "2").ok();
+    wait_until("the next record", || {
+        let lines = lines_of(cluster.admin(&export));
         assert!(!lines.contains(r#""before""#));
         lines.contains(r#""after""#)
     });
