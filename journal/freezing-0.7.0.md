@@ -1,5 +1,7 @@
 # Freezing 0.7.0
 
+**These recordings were of a later build than the release, and [are replaced](bugs/format-7-changed-after-its-release.md).**
+
 ## The problem
 [The recorder](freezing-0.6.0.md) knew ten types of message, and a cluster with the features of format 5. Format 7 added a fourth kind of server, tokens, and files for other nodes' trails.
 A later release could have broken any of those, and passed every test. Nor could the script say which types it had left out.

@@ -17,6 +17,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [Four small wrong answers](../bugs/four-small-wrong-answers.md) | 0.8.0 | current |
 | [A successor key signed in the old key's form](../bugs/a-successor-key-signed-in-the-old-form.md) | 0.8.0 | current |
 | [A secret's `ttl` aborted every node](../bugs/a-secrets-ttl-aborted-every-node.md) | 0.8.0 | current |
 | [The agent refused spellings that Vault takes](../bugs/vault-spellings-were-refused.md) | 0.7.0 | current |
@@ -29,7 +30,6 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [The retries of two AWS SDKs applied twice](../bugs/phps-retries-applied-twice.md) | 0.7.0 | current |
 | [An old agent's write could mean two things](../bugs/old-agents-writes-meant-two-things.md) | 0.7.0 | replaced by [Agents and libraries from before 0.6.0](../old-clients.md) |
 | [Idle connections kept every new caller of an agent waiting](../bugs/idle-connections-stopped-the-agent.md) | 0.7.0 | current |
-| [Four small wrong answers](../bugs/four-small-wrong-answers.md) | 0.7.0 | current |
 | [A call that the agent could not note entered the next app](../bugs/an-unnoted-call-entered-the-next-app.md) | 0.7.0 | current |
 | [A third call let a late attempt in](../bugs/a-third-call-let-a-late-attempt-in.md) | 0.7.0 | current |
 | [A deleted secret hid its stages](../bugs/a-deleted-secret-hid-its-stages.md) | 0.7.0 | current |

@@ -41,8 +41,8 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [Replicas signed certificates that reached nobody](../bugs/certificates-for-nobody.md) | 0.8.0 | current |
 | [Only a pong ended a refusal](../bugs/only-a-pong-ended-a-refusal.md) | 0.7.0 | current |
-| [Replicas signed certificates that reached nobody](../bugs/certificates-for-nobody.md) | 0.7.0 | current |
 | [A young client held its requests when its region went](../bugs/a-young-client-without-a-refuge.md) | 0.7.0 | current |
 | [A client that lagged took its region for lost](../bugs/a-lagging-client-hurried.md) | 0.7.0 | current |
 | [A client that reached only a balancer stalled at each planned stop](../bugs/a-client-behind-a-balancer-stalled.md) | 0.7.0 | current |

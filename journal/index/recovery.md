@@ -27,17 +27,19 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | Entry | Release | Status |
 |---|---|---|
 | [Two recoveries shared their tokens and proposals](../bugs/two-recoveries-shared-their-tokens.md) | 0.8.0 | current |
+| [`status` advised away the last whole disks](../bugs/status-advised-away-the-last-whole-disks.md) | 0.8.0 | current |
+| [Replicas that were declared dead run on with most members](../bugs/replicas-that-were-declared-dead-run-on.md) | 0.8.0 | current |
+| [A write that was only read](../bugs/a-write-that-was-only-read.md) | 0.8.0 | current |
 | [A write hid a keeper's `publish` from the witnesses](../bugs/a-write-hid-a-publish-from-the-witnesses.md) | 0.8.0 | current |
 | [A lost order said "Done"](../bugs/a-lost-order-said-done.md) | 0.8.0 | current |
+| [A loss was shown as everything](../bugs/a-loss-was-shown-as-everything.md) | 0.8.0 | current |
 | [What a tester found in the witnesses](../bugs/what-a-tester-found-in-witnesses.md) | 0.7.0 | current |
 | [Two replicas that ran on unheard took in a third](../bugs/two-replicas-took-in-a-third.md) | 0.7.0 | current |
 | [Three recoveries with poor advice](../bugs/three-recoveries-with-poor-advice.md) | 0.7.0 | current |
 | [A power cut could tear the mark's copy of `keys`](../bugs/the-spare-keys-could-be-torn.md) | 0.7.0 | current |
 | [`status` could advise moving the last disk away](../bugs/status-advised-moving-the-last-disk.md) | 0.7.0 | current |
-| [`status` advised away the last whole disks](../bugs/status-advised-away-the-last-whole-disks.md) | 0.7.0 | current |
 | [Status advised a loss where a certificate would do](../bugs/status-advised-a-loss-before-a-certificate.md) | 0.7.0 | current |
 | [Seven scenes, and another deal of the dice](../bugs/seven-scenes-and-another-deal.md) | 0.7.0 | current |
-| [Replicas that were declared dead run on with most members](../bugs/replicas-that-were-declared-dead-run-on.md) | 0.7.0 | current |
 | [Given-up records replaced right ones](../bugs/given-up-records-replaced-right-ones.md) | 0.7.0 | current |
 | [Each order waits again](../bugs/each-order-waits-again.md) | 0.7.0 | current |
 | [Members that were cut off skipped the roll call](../bugs/cut-off-members-skipped-the-roll-call.md) | 0.7.0 | current |
@@ -45,7 +47,6 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [An emptied disk spoke for a process that had run on](../bugs/an-emptied-disk-disproved-a-tail.md) | 0.7.0 | current |
 | [An `--accept-loss` outlived the restart that should have ended it](../bugs/an-accepted-loss-outlived-a-restart.md) | 0.7.0 | current |
 | [An accepted loss dropped writes that whole nodes had](../bugs/an-accepted-loss-dropped-a-whole-nodes-writes.md) | 0.7.0 | current |
-| [A write that was only read](../bugs/a-write-that-was-only-read.md) | 0.7.0 | current |
 | [A stranger's objection asked for a loss that was already accepted](../bugs/a-strangers-objection-outlived-its-disk.md) | 0.7.0 | current |
 | [A restarted member led by its last process's claim to a tail](../bugs/a-restarted-member-led-by-its-old-claim.md) | 0.7.0 | current |
 | [A holder that had restarted held up every term, even under the standing excuse](../bugs/a-restarted-holder-held-up-the-excuse.md) | 0.7.0 | current |
@@ -56,7 +57,6 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A recovery adopted a lower minimum at once](../bugs/a-recovery-adopted-a-lower-minimum.md) | 0.7.0 | current |
 | [A proof outlived the raise, and kept its node from being heard](../bugs/a-proof-outlived-the-raise.md) | 0.7.0 | current |
 | [A node that had lost its view was not heard](../bugs/a-node-without-its-view-was-not-heard.md) | 0.7.0 | current |
-| [A loss was shown as everything](../bugs/a-loss-was-shown-as-everything.md) | 0.7.0 | current |
 | [A lone member with a given-up disk said that it was not registered](../bugs/a-lone-given-up-disk-said-it-was-not-registered.md) | 0.7.0 | current |
 | [A large tail never landed over narrow links](../bugs/a-large-tail-never-landed.md) | 0.7.0 | current |
 | [A lapsed `--keep` kept the other history, and said that it was done](../bugs/a-lapsed-keep-kept-the-other-history.md) | 0.7.0 | current |

@@ -22,11 +22,11 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [A deaf leader kept its followers](../bugs/a-deaf-leader-kept-its-followers.md) | 0.8.0 | current |
 | [One replica took all of a region's logins](../bugs/one-replica-took-a-regions-logins.md) | 0.7.0 | current |
 | [Logins without a leader lasted a second](../bugs/logins-without-a-leader-lasted-a-second.md) | 0.7.0 | current |
 | [A second missed pause left the old votes standing](../bugs/a-second-missed-pause-left-old-votes.md) | 0.7.0 | current |
 | [A half-cut leader doubts the time](../bugs/a-half-cut-leader-doubts-the-time.md) | 0.7.0 | current |
-| [A deaf leader kept its followers](../bugs/a-deaf-leader-kept-its-followers.md) | 0.7.0 | current |
 | [The removal that `status` advised could not end](../bugs/the-advised-removal-could-not-end.md) | 0.6.0 | current |
 | [A roll that obeyed `/readyz` left members in one region](../bugs/ready-joiners-ended-two-regions.md) | 0.6.0 | current |
 | [A date that could not be read lost its veto](../bugs/an-unreadable-date-lost-its-veto.md) | 0.6.0 | current |

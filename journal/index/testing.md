@@ -58,6 +58,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [Two tests shared their witnesses](../bugs/two-tests-shared-their-witnesses.md) | 0.8.0 | current |
 | [Two rivalries that the simulated admin could not end](../bugs/two-rivalries-that-the-simulated-admin-could-not-end.md) | 0.7.0 | current |
 | [The simulated admin never named a node twice](../bugs/the-simulated-admin-never-named-a-node-twice.md) | 0.7.0 | current |
 | [The oracle forgot an earlier loss](../bugs/the-oracle-forgot-an-earlier-loss.md) | 0.7.0 | current |

@@ -102,7 +102,7 @@ def main() -> int:
         "--upgrade-from",
         type=Path,
         metavar="KEDGE",
-        help="begin with this executable of release 0.4.0, and cause the faults first while half upgraded. With no faults: roll forward, back and forward",
+        help="begin with this executable of release 0.6.0 or 0.7.0, and cause the faults first while half upgraded. With no faults: roll forward, back and forward",
     )
     add("--one-region", action="store_true", help="no distance between the servers")
     # Lets a run end on a saturated machine, where `status` is never SAFE. Off, since a fault may then strike a

@@ -23,7 +23,7 @@ REPLICA_REGIONS = (0, 0, 1, 1, 2)
 NODE_REGIONS = (0, 1, 2, 0, 1, 2, 0)
 FIRST_NODE_IP, LAST_IP = 10, 250
 PATIENCE = 90
-NEWEST_FORMAT = 6
+NEWEST_FORMAT = 8
 LATENESS = re.compile("are on time|is stalled")
 # The address that agents and commands call from.
 AGENTS = Host("agents", Path("agents"), "127.0.0.1", 0)

@@ -1,4 +1,4 @@
-"""A cluster that release 0.4.0 made, taken through the upgrade in docs/operate/install.md while its first agents go on."""
+"""A cluster that an earlier release made, taken through docs/operate/upgrade.md while its first agents go on."""
 
 import asyncio
 import json

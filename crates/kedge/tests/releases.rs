@@ -43,10 +43,10 @@ fn the_cluster_of_every_release_opens_whole() {
     for archive in archives {
         let cluster = open(&archive);
         // `kedge dev` raises the format only where it must migrate, since that ends the way back.
-        let format = if archive.ends_with("0.6.0.tar.gz") {
-            6
-        } else {
-            7
+        let format = match archive.file_name().unwrap().to_str().unwrap() {
+            "0.6.0.tar.gz" => 6,
+            "0.7.0.tar.gz" => 7,
+            _ => 8,
         };
         assert_eq!(cluster.status()["format"], format);
         let known: Value =
