@@ -65,7 +65,7 @@ fn the_format_rises_only_once_every_replica_reads_it_and_then_marks_their_logs()
     assert_eq!(sealed_as(&world), [6, 6, 6]);
     world.must(RAISE);
     world.run(500);
-    assert_eq!(sealed_as(&world), [7, 7, 7]);
+    assert_eq!(sealed_as(&world), [8, 8, 8]);
 
     reboot_replica(&mut world, 2, OLD_RELEASE);
     assert!(world.status().replicas[2].processes.is_empty());
