@@ -434,14 +434,14 @@ fn members_that_were_cut_off_wait_for_those_that_could_have_gone_on() -> Checked
 
 /// An issuer's nodes would make a recovery wait in any case.
 fn without_an_issuer(nodes: usize) -> Checked<World> {
-    dealt_without_an_issuer(nodes, 0)
+    dealt_without_an_issuer(nodes, 3, 0)
 }
 
-fn dealt_without_an_issuer(nodes: usize, seed: u64) -> Checked<World> {
+fn dealt_without_an_issuer(nodes: usize, min_nodes: u16, seed: u64) -> Checked<World> {
     let layout = Layout {
         replicas: 3,
         regions: 3,
-        min_nodes: 3,
+        min_nodes,
         tuning: Default::default(),
     };
     let mut world = World::new(layout, SeedableRng::seed_from_u64(seed));
@@ -542,10 +542,7 @@ fn known_issue_revoked_members_give_each_other_blocks_under_old_replicas() {
 /// Six of nine, which would otherwise skip the roll call under old replicas.
 /// Returns the six, who are still cut off, and the height that was applied when the replicas' disks were copied.
 fn lower_the_minimum_during_a_cut(seed: u64) -> Checked<(World, Vec<MachineId>, u64)> {
-    let mut world = dealt_without_an_issuer(9, seed)?;
-    world.order(Action::SetMinNodes(9));
-    world.await_orders()?;
-    world.run_for(SECOND)?;
+    let mut world = dealt_without_an_issuer(9, 9, seed)?;
     let mut survivors = Vec::from_iter(world.nodes());
     let victims = survivors.split_off(3);
     world.befall(Fate::CutOff, &victims);

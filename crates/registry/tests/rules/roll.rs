@@ -51,10 +51,19 @@ fn a_power_cut_ends_once_every_member_has_answered_even_with_an_empty_disk() {
     }
 }
 
+/// No old disks name those two under a lower minimum.
+fn five_of_which_two_joined_after(minimum: Action) -> World {
+    let mut world = World::serving(3);
+    world.must(minimum);
+    world.add_nodes(2);
+    world.until(15_000, |it| it.members() == 5);
+    world.run(1000);
+    world
+}
+
 #[test]
 fn replicas_restart_by_themselves_while_most_members_run_on() {
-    let mut world = World::serving(5);
-    world.must(Action::DropSilentAbove(4));
+    let mut world = five_of_which_two_joined_after(Action::DropSilentAbove(4));
     world.stop_nodes(3..5);
     for _ in 0..2 {
         restart_replicas(&mut world);
@@ -556,8 +565,7 @@ fn known_issue_a_restart_waits_for_a_member_that_stays_off() {
 
 /// Whether a plain recovery does without two dead members, once its signer has signed these nodes' removal in vain.
 fn recovers_after_abandoning_the_removal_of(nodes: &[usize]) -> bool {
-    let mut world = World::serving(5);
-    world.must(Action::SetMinNodes(4));
+    let mut world = five_of_which_two_joined_after(Action::SetMinNodes(4));
     let nodes = nodes.iter().map(|&it| world.nodes[it].id()).collect();
     let mut logbook = Logbook::default();
     logbook.note(&world.ask_status());
