@@ -3,6 +3,8 @@
 [A review](two-replicas-took-in-a-third.md#what-a-review-made-of-that) called this a trade, with two sound designs. This page shows that every sound design gives up a case that 0.6.0 serves, or keeps state beyond the hosts' reach. It also closes the part that costs nothing.
 The rest stays a known issue, since it was traded. A model that did not write the proof has checked it, and its four corrections are in.
 
+Release 0.8.0 pays that price, for [the gap](a-gap-did-without-most-members.md) and for [the higher minimum](old-disks-had-other-members.md).
+
 ## The case
 Five slots. A and B are down with the members W, a third of all. D and E are cut off with the other members, and all of those run on.
 The admins run `recover --dead` for D and E, and A, B, C and W acknowledge a write. Those stop, and C returns to D and E on an older disk. That is a *gap*. Most members have run on, so no roll is called, and the older value is served.

@@ -334,6 +334,8 @@ mod kinship {
             first_version: 0,
             weighed: Default::default(),
             stopped_ms: 0,
+            unsure_term: None,
+            void_below: 0,
             root: None,
         });
         view

@@ -10,7 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    format::{since_5, since_6, since_7},
+    format::{since_5, since_6, since_7, since_8},
     ids::NodeId,
     log::{ERA_SHIFT, Head, Header},
 };
@@ -76,6 +76,12 @@ pub struct Branch {
     /// The view's [signing root](crate::view::View::signing_root), when it began.
     #[serde(default, with = "since_7")]
     pub root: Option<u32>,
+    /// The first term whose end its parent had logged, and may never have committed, if a cold start began it.
+    #[serde(default, with = "since_8")]
+    pub unsure_term: Option<u64>,
+    /// A member's block has shown that the unsure terms below this one had truly ended.
+    #[serde(default, with = "since_8")]
+    pub void_below: u64,
 }
 
 /// What a recovery knew. A node that remembers more was not heard, and must not give that up unasked.
@@ -301,9 +307,35 @@ impl Branches {
 
     /// The first of the last cold starts, if a majority has stored no block since: `stored` is the height that it has.
     pub fn on_probation(&self, stored: u64) -> Option<&Branch> {
+        self.unproven(stored).last()
+    }
+
+    /// Those cold starts, newest first.
+    fn unproven(&self, stored: u64) -> impl Iterator<Item = &Branch> {
         let is_unproven =
-            |it: &&Branch| it.cause == Cause::ColdStart && stored <= it.after.head.height;
-        self.0.iter().rev().take_while(is_unproven).last()
+            move |it: &&Branch| it.cause == Cause::ColdStart && stored <= it.after.head.height;
+        self.0.iter().rev().take_while(is_unproven)
+    }
+
+    /// Each of those, with the first term of its parent that may have anchored blocks above the head.
+    pub fn open_terms(&self, stored: u64) -> impl Iterator<Item = (&Branch, u64)> {
+        self.unproven(stored).scan(0, |void_below, start| {
+            *void_below = start.void_below.max(*void_below);
+            // † Its parent's log may be that of a leader without a quorum, whose successor let a term go on.
+            let unsure = start.unsure_term.map(|it| it.max(*void_below));
+            Some((start, unsure.unwrap_or(u64::MAX).min(start.after.term)))
+        })
+    }
+
+    /// The first of those terms whose end the registry has logged.
+    pub fn first_unsure_term(&self, stored: u64) -> Option<u64> {
+        let ended = (self.open_terms(stored)).filter(|(start, open)| *open < start.after.term);
+        ended.map(|(_, open)| open).min()
+    }
+
+    /// Whether a block of this term, on the head, shows that one of those ends was true.
+    pub fn ends_a_doubt(&self, term: u64, stored: u64) -> bool {
+        (self.open_terms(stored)).any(|(start, open)| open < term && term <= start.after.term)
     }
 
     pub fn highest_group(&self) -> Option<u64> {

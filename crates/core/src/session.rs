@@ -315,6 +315,9 @@ pub struct Links {
     /// The last head that it has heard of, whether or not it could store the block.
     #[serde(with = "crate::format::since_8")]
     pub remembered: Option<Head>,
+    /// After a cold start: the term of a block on the head, if that [ends a doubt](crate::branches::Branches::ends_a_doubt).
+    #[serde(with = "crate::format::since_8")]
+    pub later_term: Option<u64>,
 }
 
 /// The nodes' links make one majority with the receiver in it. `seats` are its better linked half.

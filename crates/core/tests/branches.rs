@@ -13,6 +13,8 @@ fn history(ends: &[(Cause, u64)]) -> Branches {
         group: 0,
         began_ms: 0,
         stopped_ms: 0,
+        unsure_term: None,
+        void_below: 0,
         root: None,
         key_generation: 0,
         era: 0,

@@ -55,6 +55,8 @@ impl Cluster {
             group: 0,
             began_ms: 0,
             stopped_ms: 0,
+            unsure_term: None,
+            void_below: 0,
             root: None,
             key_generation: 0,
             era: self.era,

@@ -595,7 +595,7 @@ impl Registry {
             let id = *id;
             self.notice(id);
         }
-        let Some(leader) = self.group.leader().filter(|_| self.state().is_open()) else {
+        let Some(leader) = self.group.leader().filter(|_| self.gives_notices()) else {
             return;
         };
         let (stamp, now) = (self.state().stamp(leader.slot), self.now());
@@ -646,8 +646,13 @@ impl Registry {
         }
     }
 
+    fn gives_notices(&self) -> bool {
+        // † A new group commits whatever its log ends with. A sequencer's block would make a false grant seem true.
+        self.state().is_open() && !self.state().needs_branch(self.group.group())
+    }
+
     fn notice(&mut self, to: IncarnationId) {
-        if self.state().is_open() {
+        if self.gives_notices() {
             self.tell(to, ToNode::Notice(self.state().stamp(self.leader_slot())));
         }
     }

@@ -78,6 +78,8 @@ pub(crate) struct Roll {
     pub opened_at: Option<Duration>,
     /// Those that have told of a tail at any time. Others may have taken it since, and be yet to say so.
     holders: BTreeSet<NodeId>,
+    /// The highest that any has [told of](Links::later_term).
+    pub later_term: Option<u64>,
 }
 
 impl Roll {
@@ -88,6 +90,7 @@ impl Roll {
             self.answers.clear();
             self.answered_in.clear();
             self.holders.clear();
+            self.later_term = None;
             (self.ended_at, self.opened_at) = (None, None);
         }
     }
@@ -97,6 +100,7 @@ impl Roll {
         let (epoch, log) = (links.epoch, Log::of(links));
         if (self.branch..=self.epoch).contains(&epoch) {
             self.answered_in.insert(node, epoch);
+            self.later_term = self.later_term.max(links.later_term);
             let known = self.answers.entry(node).or_insert(Heard {
                 answer: Answer::default(),
                 log,
@@ -167,7 +171,7 @@ impl Roll {
         let Some(proven) = state.proven_view().filter(|_| state.is_open()) else {
             return Vec::new();
         };
-        unheard(proven, &state.view, |node| {
+        unheard(proven, state, |node| {
             (self.has_answered(node) || has_no_say(node, proven)).then(Answer::default)
         })
     }
@@ -186,13 +190,8 @@ fn are_most<'a>(
 }
 
 fn have_enough_run_on(state: &State, answer: impl Fn(&NodeId) -> Option<Answer>) -> bool {
-    state
-        .proven_view()
-        .is_some_and(|proven| match state.descent.is_after_gap {
-            // The group knows its own members, and only the admins can have gone on without most of them.
-            true => are_most(members(proven), |it| has_run_on(it, &answer)),
-            false => has_majority_run_on(proven, answer),
-        })
+    let is_after_gap = state.descent.is_after_gap;
+    (state.proven_view()).is_some_and(|it| needs_no_more(state, it, is_after_gap, answer))
 }
 
 fn has_run_on(slot: &Slot, answer: impl Fn(&NodeId) -> Option<Answer>) -> bool {
@@ -201,26 +200,35 @@ fn has_run_on(slot: &Slot, answer: impl Fn(&NodeId) -> Option<Answer>) -> bool {
     process.is_some() && process == slot.incarnation.as_ref().map(|it| it.id)
 }
 
-fn has_majority_run_on(proven: &View, answer: impl Fn(&NodeId) -> Option<Answer>) -> bool {
-    let has_run_on = |slot: &Slot| has_run_on(slot, &answer);
-    // † Members can lose their slots unawares, down to the minimum. The others must be no majority of so many.
-    let staying = members(proven).filter(|it| !it.leaving).count();
-    let fewest = staying.min(proven.policy.min_nodes.into());
-    // † A removal can be cancelled, so those that are leaving count among them.
-    let others = members(proven).filter(|it| !has_run_on(it));
-    are_most(members(proven), has_run_on) && 2 * others.count() <= fewest
+/// The only short cut: whether the members of `proven` that have run on would know of any write that the registry lacks.
+fn needs_no_more(
+    state: &State,
+    proven: &View,
+    is_after_gap: bool,
+    answer: impl Fn(&NodeId) -> Option<Answer>,
+) -> bool {
+    let ran_on = members(proven).filter(|it| has_run_on(it, &answer));
+    let ran_on = BTreeSet::from_iter(ran_on.map(|it| it.node));
+    let has_run_on = |node: &NodeId| ran_on.contains(node);
+    if !are_most(members(proven), |it| has_run_on(&it.node)) {
+        return false;
+    }
+    let past = state.past(proven);
+    // † After a gap the log is whole, but the admins may have declared the group dead, and gone on with any of the others.
+    past.vouches(has_run_on) || (is_after_gap && past.rules_out_a_rival(has_run_on))
 }
 
-/// The members of `proven` that must still be heard, unless the standing excuse covers them. `view` is that one, with
-/// what was ordered since the doubt arose.
+/// The members of `proven` that must still be heard, unless the standing excuse covers them. The state's view is that
+/// one, with what was ordered since the doubt arose.
 pub(crate) fn unheard(
     proven: &View,
-    view: &View,
+    state: &State,
     answer: impl Fn(&NodeId) -> Option<Answer>,
 ) -> Vec<NodeId> {
-    if has_majority_run_on(proven, &answer) {
+    if needs_no_more(state, proven, false, &answer) {
         return Vec::new();
     }
+    let view = &state.view;
     let members = (proven.slots.iter()).filter(|(_, it)| it.state == SlotState::Member);
     let unexcused = members.filter(|(seat, slot)| {
         // † Or one admin could end the wait, by revoking the very node that would tell.

@@ -15,6 +15,7 @@ use crate::{
         ReplicaStatus, Status, Worded,
     },
     census::Seated,
+    lead::may_have_a_rival,
 };
 
 /// The other replicas repeat their word of a clone twice in this time.
@@ -84,9 +85,16 @@ impl Registry {
                 .collect(),
         };
         match confirmed {
-            true => status.awaiting(self.census.holding_up(state, self.now())),
+            true => (status.lacking_a_region(self.lacks_a_region()))
+                .awaiting(self.census.holding_up(state, self.now())),
             false => status,
         }
+    }
+
+    fn lacks_a_region(&self) -> bool {
+        let state = self.state();
+        let storers = || self.census.storers(&state.view, self.now(), |_| true);
+        state.is_open() && may_have_a_rival(&self.group) && state.are_of_one_region(&storers())
     }
 
     pub(crate) fn has_hung_disk(&self) -> bool {

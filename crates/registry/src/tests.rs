@@ -1,6 +1,8 @@
 //! Checks that no honest group exercises: commands that reach the log although the leader's own
 //! check has gone stale, and greetings from processes that are no replicas.
 
+mod ends;
+
 use std::sync::Arc;
 
 use kedge_consensus::StateMachine;

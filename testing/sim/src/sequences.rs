@@ -453,19 +453,75 @@ mod tests {
 
     /// They see just what they would if the third replica had only restarted.
     #[test]
-    #[should_panic(expected = "the write is lost")]
-    fn known_issue_most_members_run_on_with_replicas_that_were_declared_dead() {
-        let rivals = after_a_false_death(Leave::None, most_nodes).unwrap();
-        let is_lost = rivals.lose_their_write(Notes::GoBack).unwrap();
-        assert!(!is_lost, "the write is lost");
+    fn they_call_the_roll_although_most_members_run_on() -> Checked {
+        let rivals = after_a_false_death(Leave::None, most_nodes)?;
+        assert!(!rivals.lose_their_write(Notes::GoBack)?);
+        Ok(())
     }
 
     #[test]
-    #[should_panic(expected = "the write is lost")]
-    fn known_issue_later_members_run_on_with_replicas_that_were_declared_dead() {
-        let rivals = after_a_plain_false_death(Leave::None).unwrap();
-        let is_lost = rivals.lose_their_write(Notes::GoBack).unwrap();
-        assert!(!is_lost, "the write is lost");
+    fn so_they_do_if_those_members_joined_after_the_recoverys_disks() -> Checked {
+        assert!(!after_a_plain_false_death(Leave::None)?.lose_their_write(Notes::GoBack)?);
+        Ok(())
+    }
+
+    /// The first region is down, and then the second's two replicas are cut off, with all the key nodes that run.
+    #[test]
+    fn one_region_does_not_go_on_beside_replicas_that_it_has_declared_dead() -> Checked {
+        let mut world = three_regions(5, (Format::NEWEST, Leave::None), 0)?;
+        let first = region(&world, 0);
+        let nodes = [nodes_of(&world, 1), nodes_of(&world, 2)].concat();
+        world.cut_power(first.iter().copied());
+        world.run_for(14 * SECOND)?;
+        isolate(&mut world, &[&[1, 4], &nodes[..]].concat(), 600 * SECOND);
+        first.iter().for_each(|&it| _ = world.boot(it));
+        world.order(Action::Recover(recovery(|it| {
+            (it.dead, it.accept_loss) = (vec![1, 4], true);
+        })));
+        world.await_orders()?;
+        let status = |world: &World| {
+            let registry = world.processes[world.machines[0].running[0]].registry();
+            registry.expect("it runs").status()
+        };
+        // That has given up only empty blocks, so the oracle was shown no loss.
+        world.cut_back(status(&world).stamp.head.height);
+        let given_up = nodes.iter().map(|&it| world.machines[it].node);
+        world.order(Action::RemoveWithLoss(given_up.collect()));
+        world.run_for(20 * SECOND)?;
+        let serving = |world: &World| {
+            let refusals = (world.running_nodes()).map(|it| world.processes[it].refusal());
+            refusals.filter(Option::is_none).count()
+        };
+        assert_eq!(serving(&world), 0);
+        assert!(status(&world).second_region().is_some());
+        // They were dead after all, and one of them gets a new disk.
+        world.cut_power(nodes.iter().copied().chain([1, 4]));
+        world.network.cuts.clear();
+        restart_from(&mut world, 1, &Default::default());
+        world.run_for(10 * SECOND)?;
+        assert_eq!(serving(&world), 3);
+        Ok(())
+    }
+
+    #[test]
+    fn any_replica_can_restart_while_a_region_with_two_is_down() -> Checked {
+        for (down, slot) in [(0, 1), (0, 2), (0, 4), (1, 0), (1, 2), (1, 3)] {
+            let mut world = three_regions(5, (Format::NEWEST, Leave::None), slot)?;
+            world.cut_power(region(&world, down));
+            world.run_for(14 * SECOND)?;
+            world.cut_power([slot]);
+            world.boot(slot);
+            world.run_for(2 * SECOND)?;
+            for pid in Vec::from_iter(world.running_nodes()) {
+                let put = Kind::Write(world.put("probe".to_owned(), 0));
+                let put = world.begin(PROBE_CLIENT, put, Some(pid));
+                world.run_for(SECOND)?;
+                let answer = &world.clients.operations[put].answer;
+                let is_done = matches!(answer, Some(Served::Written(Outcome::Done { .. })));
+                assert!(is_done, "region {down} is down, and slot {slot} restarts");
+            }
+        }
+        Ok(())
     }
 
     const EVERY_REPLICA: [MachineId; 5] = [0, 1, 2, 3, 4];
@@ -485,9 +541,74 @@ mod tests {
 
     /// The three are no majority of the minimum on the true disks, but they were of the one on the old.
     #[test]
+    fn so_they_do_under_a_higher_minimum() -> Checked {
+        let rivals = from_the_first_disks(Leave::None, &EVERY_REPLICA, raise_the_minimum)?;
+        assert!(!rivals.lose_their_write(Notes::GoBack)?);
+        Ok(())
+    }
+
+    fn remove_all_founders_but_one(world: &mut World) -> Checked {
+        let founders = world.nodes().skip(1).take(2);
+        world.order(Action::Remove(
+            founders.map(|it| world.machines[it].node).collect(),
+        ));
+        world.await_orders()?;
+        world.run_for(SECOND)
+    }
+
+    #[test]
+    fn so_they_do_if_only_one_of_those_is_still_a_member() -> Checked {
+        let rivals =
+            from_the_first_disks(Leave::None, &EVERY_REPLICA, remove_all_founders_but_one)?;
+        assert!(!rivals.lose_their_write(Notes::GoBack)?);
+        Ok(())
+    }
+
+    /// The cluster shrinks to its first member, and every disk goes back to before that. Then that member and the
+    /// replicas get the later disks again.
+    fn from_a_forgotten_history() -> Checked<Rivals> {
+        let mut world = with_nodes(3, 5, (Format::NEWEST, Leave::None), 0)?;
+        world.run_for(2 * SECOND)?;
+        let (all, writer) = (Vec::from_iter(0..world.machines.len()), world.nodes().start);
+        let machines = Vec::from_iter(0..=writer);
+        let save =
+            |world: &World, machines| (disks_of(world, machines), world.oracle.history.clone());
+        let go_back =
+            |world: &mut World, (disks, history): (Vec<(MachineId, MemDisk)>, History)| {
+                world.cut_power(disks.iter().map(|it| it.0));
+                world.cut_back(0);
+                world.oracle.history = history;
+                for (machine, disk) in disks {
+                    world.machines[machine].note = None;
+                    restart_from(world, machine, &disk);
+                }
+            };
+        let first = save(&world, &all);
+        world.order(Action::SetMinNodes(1));
+        world.await_orders()?;
+        world.run_for(SECOND)?;
+        remove_all_founders_but_one(&mut world)?;
+        let forgotten = save(&world, &machines);
+        go_back(&mut world, first);
+        world.run_for(10 * SECOND)?;
+        isolate(&mut world, &machines, 600 * SECOND);
+        world.run_for(SECOND)?;
+        let (disks, history) = save(&world, &EVERY_REPLICA);
+        go_back(&mut world, forgotten);
+        Rivals {
+            world,
+            machines,
+            disks,
+            history,
+        }
+        .write(writer)
+    }
+
+    /// The other two see just what they would if the replicas had restarted beside one dead member.
+    #[test]
     #[should_panic(expected = "the write is lost")]
-    fn known_issue_a_write_on_disks_from_before_a_higher_minimum_is_lost() {
-        let rivals = from_the_first_disks(Leave::None, &EVERY_REPLICA, raise_the_minimum).unwrap();
+    fn known_issue_a_write_on_the_disks_of_a_forgotten_history_is_lost() {
+        let rivals = from_a_forgotten_history().unwrap();
         let is_lost = rivals.lose_their_write(Notes::GoBack).unwrap();
         assert!(!is_lost, "the write is lost");
     }

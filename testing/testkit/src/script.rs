@@ -287,6 +287,8 @@ impl Script {
             key_generation: self.view.key_generation,
             began_ms: self.unix_ms,
             stopped_ms: 0,
+            unsure_term: None,
+            void_below: 0,
             root: None,
             era: self.view.era,
             epoch: self.view.epoch,

@@ -97,6 +97,8 @@ fn a_restored_clusters_first_start_leaps_less_than_its_clock_does_in_a_second() 
         group: 0,
         began_ms: 0,
         stopped_ms: 0,
+        unsure_term: None,
+        void_below: 0,
         root: None,
         key_generation: 0,
         era,

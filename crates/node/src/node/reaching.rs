@@ -13,7 +13,7 @@ use kedge_core::{
 };
 
 use super::Node;
-use crate::{Message, Spread, opening::Opening};
+use crate::{Message, Spread, opening::Opening, write::tail::later_term};
 
 /// Just over the longest round trip, at first.
 const EAGER_PERIOD: Duration = Duration::from_millis(160);
@@ -195,10 +195,13 @@ impl Node {
     }
 
     fn bound_of_the_tail(&self, opening: &Opening) -> Option<u64> {
-        let start = (self.cx.view.branches).on_probation(self.knowledge.stamp.stored)?;
+        let (branches, stored) = (&self.cx.view.branches, self.knowledge.stamp.stored);
+        let start = branches.on_probation(stored)?;
         // † Versions say nothing of a term that the registry lacks. The store must open, and object.
         let highest = opening.highest_stored()?;
-        (highest.term <= start.after.term).then_some(highest.version)
+        // † Nor can they be compared with those of a term whose end is unsure.
+        let is_comparable = !branches.ends_a_doubt(highest.term, stored);
+        (highest.term <= start.after.term && is_comparable).then_some(highest.version)
     }
 
     fn send_links(&mut self, answered: Seats) {
@@ -213,6 +216,8 @@ impl Node {
                 None => self.tail().version(),
             },
             remembered: (self.cx.view.format >= Format::V8).then_some(self.knowledge.stamp.head),
+            later_term: (self.disk.ledger())
+                .and_then(|it| later_term(&it.store, &self.cx.view, &self.knowledge.stamp)),
         };
         let replica = self.replicas.best(self.cx.now);
         self.cx.tell_registry(replica, ToRegistry::Links(links));

@@ -41,9 +41,10 @@ impl Tail {
         };
         let starts = || view.branches.0.iter().filter(|it| it.epoch >= first.epoch);
         let is_copy = |block: &Header| starts().any(|it| it.term == block.term);
-        // The cold start that ended a block's term, unless the registry saw that end.
+        // The cold start that ended a block's term, unless the registry is sure of an earlier end.
         let cut_short_by = |block: &Header| {
-            let start = starts().rfind(|it| it.after.term <= block.term)?;
+            let mut open = view.branches.open_terms(stamp.stored);
+            let (start, _) = open.find(|(_, term)| *term <= block.term)?;
             (!are_near(start.term, block.term)).then_some(start)
         };
         let mut stored = store.stored_headers();
@@ -130,6 +131,15 @@ impl Tail {
         copies.iter().for_each(|it| ledger.add(it.clone()));
         copies
     }
+}
+
+/// † Tails are compared by version, so one of a term that had truly ended could oust this term's acknowledged writes.
+pub(crate) fn later_term(store: &Store, view: &View, stamp: &Stamp) -> Option<u64> {
+    view.branches.first_unsure_term(stamp.stored)?;
+    let on_the_head =
+        (store.stored_headers().into_iter()).filter(|it| it.parent == stamp.head.hash);
+    let terms = on_the_head.map(|it| it.term);
+    (terms.filter(|it| view.branches.ends_a_doubt(*it, stamp.stored))).max()
 }
 
 /// The copies that other regions probably lack: they heard of the cold start while the originals were on their way.

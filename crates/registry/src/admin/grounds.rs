@@ -64,3 +64,7 @@ pub(super) fn roll_call(awaited: &[NodeId]) -> String {
          `kedge node remove --accept-loss{ids}`"
     )
 }
+
+pub(super) const SECOND_REGION: &str = "start a member of another region, or one of the silent replicas, \
+    each with an empty `data/` if its disk is lost; only if all those machines are destroyed, run \
+    `kedge node excuse --accept-loss`, and cancel that afterwards";

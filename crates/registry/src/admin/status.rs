@@ -36,7 +36,7 @@ pub struct Status {
     pub leader: Option<u8>,
     /// One for each registry slot.
     pub replicas: Vec<ReplicaStatus>,
-    /// Why the registry can't form a group, with the next step. If it has one, see [`Self::roll_call`].
+    /// Why the registry can't form a group, with the next step. If it has one, see [`Self::roll_call`] and [`Self::second_region`].
     pub blocked: Option<String>,
     /// One for each slot of the view.
     pub nodes: Vec<NodeStatus>,
@@ -119,7 +119,18 @@ impl Status {
         self
     }
 
-    /// The next step, while it does.
+    /// For a new group whose silent replicas may run on, with the members of all regions but one.
+    pub(crate) fn lacking_a_region(mut self, lacks_one: bool) -> Self {
+        self.blocked = lacks_one.then(|| grounds::SECOND_REGION.into());
+        self
+    }
+
+    /// The next step, while it lacks one.
+    pub fn second_region(&self) -> Option<&str> {
+        (self.blocked.as_deref()).filter(|_| self.confirmed && self.called().is_none())
+    }
+
+    /// The next step, while it waits for members.
     pub fn roll_call(&self) -> Option<&str> {
         self.called().and(self.blocked.as_deref())
     }

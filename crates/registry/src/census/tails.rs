@@ -89,9 +89,18 @@ impl Census {
         state.has_passed_over(&member.slot.node) && !self.graph.tells_of_no_tail(member.seat)
     }
 
+    /// The term below which the tails are void, while the view does not say so yet.
+    pub fn later_term(&self, state: &State) -> Option<u64> {
+        (self.roll.later_term).filter(|it| state.view.branches.ends_a_doubt(*it, state.stored()))
+    }
+
     pub fn tails(&self, state: &State, now: Duration) -> Tails {
         if !state.needs_roll_call() {
             return Tails(Some(Vec::new()));
+        }
+        // † The longest may be a void one.
+        if self.later_term(state).is_some() {
+            return Tails(None);
         }
         // † Whatever another leader has heard, this one does not know what those have stored.
         let unheard = self.silent(state);

@@ -1,6 +1,9 @@
 //! What each of the leader's duties is given.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kedge_consensus::{ProposalId, Replica};
 use kedge_core::{genesis::Genesis as Known, trust::TrustRoot, wire};
@@ -28,6 +31,17 @@ pub(crate) struct Context<'a> {
     pub now: Duration,
     pub vote_ms: u64,
     pub wall_ms: u64,
+}
+
+/// Whether this group has yet to store a block, and so many slots are not in it that they could cross a gap by themselves.
+pub(crate) fn may_have_a_rival(group: &Replica<State>) -> bool {
+    let slots = group.machine().view.policy.replicas.len();
+    let absent = || {
+        let processes = group.status().processes.into_iter();
+        let joined = processes.filter(|it| Some(it.applied.group()) == group.group());
+        slots.saturating_sub(BTreeSet::from_iter(joined.map(|it| it.peer.slot)).len())
+    };
+    group.machine().awaits_two_regions() && absent() >= (slots / 2).max(1)
 }
 
 impl Context<'_> {

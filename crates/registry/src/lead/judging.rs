@@ -19,7 +19,8 @@ pub(super) struct Judging {
 impl Judging {
     pub fn review(&mut self, cx: &Context) -> Option<Command> {
         let state = cx.state();
-        self.awaited.take_if(|(epoch, _)| state.is_judged(*epoch));
+        self.awaited
+            .take_if(|(epoch, _)| state.is_term_judged(*epoch));
         let (epoch, since) = *self.awaited.get_or_insert((state.cut_off, cx.now));
         insist(state, epoch).filter(|_| cx.since(since) >= PATIENCE)
     }
@@ -27,7 +28,7 @@ impl Judging {
 
 /// A term begins only with the present view, so the same sequencer may go on if it can get that.
 pub(super) fn insist(state: &State, epoch: u64) -> Option<Command> {
-    (epoch <= state.cut_off && !state.is_judged(epoch)).then_some(Command::Term {
+    (epoch <= state.cut_off && !state.is_term_judged(epoch)).then_some(Command::Term {
         after: state.term,
         sequencer: state.sequencer,
     })

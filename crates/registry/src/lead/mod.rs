@@ -20,6 +20,7 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use context::may_have_a_rival;
 use departures::Departures;
 pub(crate) use ended::EndedTerms;
 use endings::Endings;
@@ -90,6 +91,7 @@ enum Lane {
     Order,
     Endings,
     Witness,
+    Ends,
 }
 
 impl Registry {
@@ -222,6 +224,15 @@ impl Leader {
     pub fn run(&mut self, cx: &mut Context, errand: Errand) {
         let state = cx.state();
         match errand {
+            // † Replicas that were declared dead may run on, and do without the members of one region.
+            Errand::Anchor(_, anchor)
+                if may_have_a_rival(cx.group) && state.are_of_one_region(&anchor.storers) => {}
+            // Reads would show it on one region's word.
+            Errand::Carry(..) if may_have_a_rival(cx.group) => {}
+            // † A successor would fill the slot of one that runs on. The order comes again.
+            Errand::Order(order)
+                if matches!(order.order.action, Action::ReplaceReplica { .. })
+                    && may_have_a_rival(cx.group) => {}
             Errand::Anchor(from, anchor)
                 if state.may_anchor(from, &anchor)
                     && self.time.admits(anchor.lifetimes_from_ms, cx.now) =>
@@ -322,6 +333,7 @@ impl Leader {
         self.decide(cx, Lane::Audit, |it, cx| it.audit_heads(cx));
         self.decide(cx, Lane::Slots, |it, cx| it.slot_changes(cx));
         if cx.state().is_open() {
+            self.decide(cx, Lane::Ends, |it, cx| it.ends(cx));
             // A sequencer's first anchor would end the probation.
             if !cx.state().awaits_witnesses() {
                 self.decide(cx, Lane::Term, |it, cx| it.terms.review(cx, it.since));
@@ -356,6 +368,15 @@ impl Leader {
 
     fn branch(&mut self, cx: &Context) -> Option<Command> {
         new_branch(cx, &mut self.rng).map(|(leap, cause)| Command::Branch(leap, cause))
+    }
+
+    /// Says which terms have truly ended.
+    fn ends(&mut self, cx: &Context) -> Option<Command> {
+        let state = cx.state();
+        match cx.census.later_term(state) {
+            Some(term) => Some(Command::VoidTerms(term, new_branch(cx, &mut self.rng)?.0)),
+            None => (state.has_unsure_end()).then_some(Command::SettleEnds(state.term)),
+        }
     }
 
     fn note_parting_heads(&mut self, cx: &Context) {

@@ -22,7 +22,7 @@ use kedge_core::{
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
-use super::{State, words::Word};
+use super::{State, ends::UnsureEnd, words::Word};
 use crate::admin::{Action, When};
 
 /// Old disks are seldom more changes of sequencer behind.
@@ -54,6 +54,8 @@ pub(crate) struct Descent {
     /// Whether only gaps, and no cold start, have put the branch on probation.
     #[serde(with = "kedge_core::format::since_7")]
     pub is_after_gap: bool,
+    #[serde(with = "kedge_core::format::since_8")]
+    pub(super) unsure_end: Option<UnsureEnd>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -150,7 +152,20 @@ impl State {
         self.descent.is_after_gap |= !self.is_on_probation();
         // It has seen this term end, so no member's stored blocks need be proposed again.
         self.begin_term(None);
+        // † Unless this entry is never committed, and a cold start takes it up.
+        let unsure_end = self.descent.unsure_end.take();
         self.begin_in_doubt(leap, Cause::ColdStart);
+        self.descent.unsure_end = unsure_end;
+    }
+
+    /// A member has a block of this term on the head. So that term began there, and earlier ones anchored no more.
+    pub(super) fn void_terms_below(&mut self, term: u64, leap: Leap) {
+        if self.view.branches.ends_a_doubt(term, self.stored()) {
+            self.branch(self.stamp(0).mark(), leap, Cause::ColdStart);
+            if let Some(new) = Arc::make_mut(&mut self.view).branches.0.last_mut() {
+                new.void_below = term;
+            }
+        }
     }
 
     fn begin_in_doubt(&mut self, leap: Leap, cause: Cause) {
@@ -175,6 +190,7 @@ impl State {
     /// † By chance, so that no other history that leaves from here has the same epochs or terms.
     pub(super) fn branch(&mut self, after: Mark, leap: Leap, cause: Cause) {
         self.descent.group = Some(leap.group);
+        let unsure_term = self.unsure_term();
         self.term += leap.terms;
         let view = Arc::make_mut(&mut self.view);
         view.epoch += leap.epochs;
@@ -202,12 +218,16 @@ impl State {
             weighed: Weighed::default(),
             stopped_ms: if is_cold_at_format_6 { self.time_ms } else { 0 },
             root: view.signing_root(),
+            unsure_term,
+            void_below: 0,
         });
         if view.format >= Format::V8 && view.branches.last().is_some_and(Branch::is_recovery) {
             view.last_recovery = Some(BranchId(view.epoch));
         }
         self.history.clear();
         self.begin_term(None);
+        // The view tells of it from here on.
+        self.descent.unsure_end = None;
     }
 
     /// A majority has stored the block at this height.

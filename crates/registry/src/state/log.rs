@@ -112,6 +112,7 @@ impl State {
 
     /// † The term and its head are fixed in one step, so no earlier term can move the head after.
     pub(super) fn begin_term(&mut self, sequencer: Option<IncarnationId>) {
+        self.note_unsure_end();
         self.term += 1;
         self.sequencer = sequencer;
         self.base = self.head;

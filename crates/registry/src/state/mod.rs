@@ -10,6 +10,7 @@ mod audit;
 mod custody;
 mod descent;
 mod endings;
+mod ends;
 mod hearing;
 mod heirs;
 mod history;
@@ -18,9 +19,11 @@ mod log;
 mod migration;
 mod minimum;
 mod orders;
+mod past;
 mod proposals;
 mod records;
 mod recovery;
+mod regions;
 mod revocations;
 mod roots;
 mod rotation;
@@ -147,6 +150,8 @@ pub(crate) struct State {
     position: Position,
     #[serde(with = "kedge_core::format::since_7")]
     holders: tenures::Holders,
+    #[serde(with = "kedge_core::format::since_8")]
+    past: past::Past,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -197,6 +202,10 @@ pub(crate) enum Command {
     Witness(WitnessStep),
     /// The group goes on after a time in which most of its slots had no process.
     Gap(Leap),
+    /// This term's beginning was committed, and so were the [ends] of all before it.
+    SettleEnds(u64),
+    /// On probation: a member's block has shown the same.
+    VoidTerms(u64, Leap),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -276,6 +285,7 @@ impl State {
             witnessed: witnessed::Witnessed::default(),
             position: Position::default(),
             holders: Default::default(),
+            past: past::Past::default(),
             record_index: RecordIndex::new(),
             history: History::default(),
             expected: RefCell::default(),
@@ -345,6 +355,10 @@ impl State {
             _ if !self.is_open() => {}
             Command::Branch(leap, cause) => self.with_new_numbers(|it| it.start_group(leap, cause)),
             Command::Term { after, sequencer } => self.grant(after, sequencer),
+            Command::SettleEnds(term) => self.settle_ends(term),
+            Command::VoidTerms(term, leap) => {
+                self.with_new_numbers(|it| it.void_terms_below(term, leap))
+            }
             Command::PassOver(term, members) => self.pass_over(term, members),
             Command::Claim(from, hash) => self.claim(from, hash),
             Command::DropClaim(hash) => self.drop_claim(hash),
@@ -394,10 +408,12 @@ impl StateMachine for State {
         let keeps_note = |it: &Command| cfg!(debug_assertions) && !it.terms().alters_note;
         let note = (command.as_ref().is_ok_and(keeps_note)).then(|| self.note());
         let before = (self.view.epoch, self.time_ms == 0);
+        let format = self.view.format;
         let decided = self.execute(command.ok().filter(|_| !self.broken)?);
         self.close_batch();
         if before != (self.view.epoch, self.time_ms == 0) {
             self.settle_tenures();
+            self.note_past(format);
         }
         self.gather_news();
         debug_assert!(

@@ -215,6 +215,7 @@ impl State {
         let (own_view, own_stamp) = match self.recovery.take() {
             Some(earlier) => (earlier.own_view, earlier.own_stamp),
             None => {
+                self.keep_unsure_term();
                 // † No key node has borne out what came after, and its admins may be former ones.
                 let proven = self.descent.proven.take();
                 let (view, stamp) = proven.unwrap_or_else(|| (self.view.clone(), self.stamp(0)));
@@ -245,6 +246,7 @@ impl State {
             return;
         };
         let is_own_view = adoption.source.epoch == recovery.own_view.epoch;
+        let is_known = !self.blank && self.view.has_been_through(adoption.source.epoch);
         recovery.adopted = Some(adoption.source);
         let mut view = adoption.view;
         let own_view = recovery.own_view.clone();
@@ -256,6 +258,10 @@ impl State {
         newest
             .into_iter()
             .for_each(|change| view.apply(Change::Policy(change)));
+        // † That view may have come through others, with members and a minimum that this state never saw.
+        if !is_known {
+            self.lose_the_past();
+        }
         view.era = view.era.max(self.view.era);
         view.epoch = view.epoch.max(self.view.epoch);
         // † That ends each proposal to restore, which the registry may have forgotten to be withdrawn.

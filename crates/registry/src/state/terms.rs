@@ -39,7 +39,9 @@ impl Command {
             Self::Anchor(_, anchor) => routine(Advance::Anchor(anchor)),
             Self::Carry(carry) => routine(Advance::Carry(carry)),
             Self::Time(time_ms) => routine(Advance::Time(*time_ms)),
-            Self::Term { .. } | Self::AuditHeads(_) => routine(Advance::Nothing),
+            Self::Term { .. } | Self::SettleEnds(_) | Self::AuditHeads(_) => {
+                routine(Advance::Nothing)
+            }
             Self::EndTokens(_) => routine(Advance::Unknown),
             Self::Slots(_)
             | Self::Claim(..)
@@ -57,6 +59,7 @@ impl Command {
             | Self::Branch(..)
             | Self::Migrate(..)
             | Self::Gap(_)
+            | Self::VoidTerms(..)
             | Self::Adopt(_)
             | Self::Resume(_) => rare(true),
         }

@@ -8,6 +8,7 @@ use kedge_registry::admin::Order;
 use crate::{
     branches::write_up_to,
     recovery::{await_done, disks, highest_tip, restart_from, stays_pending},
+    roll::ends::end_a_term_without_a_quorum,
     world::{World, block},
 };
 
@@ -97,6 +98,22 @@ fn a_copy_wins_over_a_longer_chain_whose_term_the_registry_saw_end() {
     let ended = scene.stored(scene.head.term, 3);
     let copy = scene.stored(scene.copying, 1);
     scene.recovers_from([None, Some(&copy), Some(&ended)], &copy);
+}
+
+#[test]
+fn but_not_if_only_a_leader_without_a_quorum_saw_that() {
+    let mut world = World::serving(3);
+    let cut_short = end_a_term_without_a_quorum(&mut world);
+    let (stamp, view) = (world.stamp(), world.view());
+    let mut scene = Scene {
+        head: block(cut_short, stamp.head.height),
+        cut_short,
+        copying: view.branches.last().unwrap().term,
+        world,
+    };
+    let original = scene.stored(cut_short, 3);
+    let copy = scene.stored(scene.copying, 1);
+    scene.recovers_from([None, Some(&copy), Some(&original)], &original);
 }
 
 #[test]

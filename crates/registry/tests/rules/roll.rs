@@ -1,5 +1,8 @@
 //! Who must be heard after a cold start, and in a recovery.
 
+pub mod ends;
+mod past;
+
 use kedge_core::{
     format::Format,
     ids::NodeId,
@@ -402,6 +405,7 @@ fn tell_of_tail(world: &mut World, node: usize, tail_version: Option<u64>) {
         was_paused: false,
         tail_version,
         remembered: None,
+        later_term: None,
     };
     world.send(node, ToRegistry::Links(links));
 }
@@ -425,6 +429,7 @@ fn a_head_counts_as_remembered_only_once_most_members_name_it() {
                 was_paused: false,
                 tail_version: None,
                 remembered: Some(if node < holders { head } else { other }),
+                later_term: None,
             };
             world.send(node, ToRegistry::Links(links));
             world.run(100);

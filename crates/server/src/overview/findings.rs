@@ -31,6 +31,7 @@ pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
     if status.confirmed {
         let stop = super::witnesses::of_wait(status).or_else(|| of_lost_state(status, nodes));
         let stop = stop.or_else(|| super::roll::of_awaited(status));
+        let stop = stop.or_else(|| super::roll::of_one_region(status));
         findings.extend(stop.or_else(|| of_majority(status, nodes)));
         findings.extend(super::roll::of_excuse(status));
         findings.extend(super::witnesses::of_silent(status));

@@ -35,6 +35,12 @@ pub(super) fn of_awaited(status: &Status) -> Option<Finding> {
     would_one_stay.then(|| finding(Health::Down, problem, step))
 }
 
+pub(super) fn of_one_region(status: &Status) -> Option<Finding> {
+    let problem =
+        "only one region's members answer, and the silent replicas may run on with the others";
+    Some(finding(Health::Down, problem, status.second_region()?))
+}
+
 /// Their stores are still opening, or their stored writes are on their way.
 fn step_while_they_run(status: &Status, awaited: &[NodeId], may_go: bool) -> String {
     let nodes = status.nodes.iter().filter(|it| awaited.contains(&it.node));

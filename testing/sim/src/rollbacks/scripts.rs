@@ -2,6 +2,7 @@
 
 mod clients;
 mod copies;
+mod ends;
 mod foundings;
 mod given_up;
 mod hearing;
@@ -27,7 +28,7 @@ use crate::{
     oracle::forks::name_of,
     progress::PATIENCE,
     violation::Checked,
-    world::{Ending, Layout, World},
+    world::{Ending, Layout, MachineId, World, network::Cut},
 };
 
 const ANY: &str = "recoveries";
@@ -85,6 +86,17 @@ fn ends_on(
         assert_eq!(of_kind.map(|it| it.1).sum::<u64>(), count, "{counts:?}");
     }
     Ok(())
+}
+
+fn sever(world: &mut World, one: &[MachineId], other: &[MachineId]) {
+    let (until, holds) = (std::time::Duration::MAX, false);
+    let ways = [(one.into(), other.into()), (other.into(), one.into())];
+    (world.network.cuts).extend(ways.map(|(from, to)| Cut {
+        from,
+        to,
+        until,
+        holds,
+    }));
 }
 
 impl Stage {
@@ -309,6 +321,29 @@ fn the_last_write_outlasts_a_power_loss_in_which_the_registry_goes_back_a_moment
         stage.follow_status(PATIENCE)?;
         stage.demand_recovery()?;
         stage.reads_back(write)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_copies_a_shorter_history_shows_it_at_once() -> Checked {
+    let mut stage = excused(3, 0)?;
+    let early = stage.mark();
+    stage.pass(60 * SECOND)?;
+    stage.strike_as(early, "... boo");
+    stage.keep(stage.world.nodes().start)?;
+    stage.follow_status(45 * SECOND)?;
+    let nodes = Vec::from_iter(stage.world.nodes());
+    sever(&mut stage.world, &nodes[..1], &nodes[1..]);
+    nodes.iter().for_each(|&it| stage.start(it));
+    stage.pass(2 * SECOND)?;
+    stage.world.network.cuts.clear();
+    stage.pass(5 * SECOND)?;
+    for pid in Vec::from_iter(stage.world.running_nodes()) {
+        let list = (stage.world).begin(PROBE_CLIENT, Kind::List(""), Some(pid));
+        stage.pass(SECOND)?;
+        let answer = &stage.world.clients.operations[list].answer;
+        assert!(matches!(answer, Some(Served::Page(_))));
     }
     Ok(())
 }

@@ -99,6 +99,25 @@ fn it_drops_a_block_whose_term_the_registry_saw_end() {
 }
 
 #[test]
+fn it_keeps_that_block_while_the_end_is_unsure() {
+    for is_void in [false, true] {
+        let mut scene = Scene::new();
+        scene.run();
+        let stored = scene.store(put("name", None));
+        let term = stored.header().term;
+        scene.script.stamp.term += 1;
+        scene.script.start_cold(1 << 24);
+        let branch = &mut scene.script.view.branches.0[0];
+        (branch.unsure_term, branch.stopped_ms) = (Some(term), START);
+        branch.void_below = term + u64::from(is_void);
+        scene.script.stamp.term += 1;
+        scene.script.outputs.clear();
+        scene.set_time(START + DAY);
+        assert_eq!(scene.keeps(&stored), !is_void);
+    }
+}
+
+#[test]
 fn it_drops_a_block_of_a_term_that_began_after_the_cold_start() {
     let mut scene = Scene::new();
     scene.run();

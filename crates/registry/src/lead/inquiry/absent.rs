@@ -11,14 +11,16 @@ use crate::roll::{self, Answer};
 impl Review<'_> {
     /// † A majority that has restarted may be on old disks, and only the members that are off could tell.
     pub(super) fn risk_of_the_absent(&self, choice: &Choice, tip: &Header) -> Option<String> {
-        let view = Some(&self.cx.state().view).filter(|it| !it.policy.excuses_absent)?;
+        if self.cx.state().view.policy.excuses_absent {
+            return None;
+        }
         // They remember more than any member could.
         if self.cx.state().witnesses().are_in_force() {
             return None;
         }
         // † Members that were cut off have run on too, and it may have forgotten that the rest went on without them.
         let has_forgotten = self.has_gone_back(choice);
-        let awaited = roll::unheard(choice.view, view, |node| {
+        let awaited = roll::unheard(choice.view, self.cx.state(), |node| {
             let unbroken = self
                 .answer_of(node, tip)?
                 .unbroken

@@ -454,7 +454,9 @@ impl Review<'_> {
         Chains {
             shown,
             members: members.map(|slot| member(&slot.node)).collect(),
-            open_term: self.recovery.own_stamp.term,
+            // † The log may be that of a leader without a quorum, whose successor let a term go on.
+            open_term: (self.cx.state().unsure_term().unwrap_or(u64::MAX))
+                .min(self.recovery.own_stamp.term),
             first_terms: first_terms(&choice.view.branches, self.cx.trust.charter.format),
         }
     }

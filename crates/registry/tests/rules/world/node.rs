@@ -350,6 +350,7 @@ impl Node {
             ToRegistry::Links(Links {
                 id: now,
                 remembered: None,
+                later_term: None,
                 epoch: view.epoch,
                 answered: (view
                     .slots

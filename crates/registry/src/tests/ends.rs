@@ -1,0 +1,101 @@
+//! Logs whose last entries a leader without a quorum has written. Term 1 has a sequencer.
+
+use kedge_core::branches::Cause;
+
+use super::*;
+use crate::state::Leap;
+
+fn leap(group: u64) -> Leap {
+    Leap::new(group, 0, &mut ChaCha20Rng::seed_from_u64(group))
+}
+
+fn serving() -> State {
+    let mut state = five_members(ANCHORED);
+    let epoch = state.view.epoch;
+    anchor(&mut state, 1, &[0, 1, 2], epoch);
+    state
+}
+
+fn end_the_term(state: &mut State, sequencer: Option<IncarnationId>) {
+    let after = state.term;
+    apply(state, Command::Term { after, sequencer });
+}
+
+/// The first whose stored blocks the members then propose again.
+fn open_after_a_cold_start(mut state: State) -> u64 {
+    apply(&mut state, Command::Branch(leap(9), Cause::ColdStart));
+    first_open(&state)
+}
+
+fn first_open(state: &State) -> u64 {
+    let open = state.view.branches.open_terms(state.stored());
+    open.map(|it| it.1).min().unwrap()
+}
+
+#[test]
+fn a_terms_blocks_are_void_only_once_its_end_is_known_to_be_committed() {
+    let mut state = serving();
+    end_the_term(&mut state, Some(process(1)));
+    end_the_term(&mut state, None);
+    assert_eq!(open_after_a_cold_start(state.clone()), 1);
+    apply(&mut state, Command::SettleEnds(2));
+    assert!(open_after_a_cold_start(state.clone()) <= 2);
+    apply(&mut state, Command::SettleEnds(3));
+    assert_eq!(open_after_a_cold_start(state), 3);
+}
+
+#[test]
+fn a_gap_voids_them_unless_it_may_never_have_been_committed() {
+    let mut state = serving();
+    apply(&mut state, Command::Branch(leap(1), Cause::ColdStart));
+    end_the_term(&mut state, Some(process(0)));
+    let (term, base) = (state.term, state.head);
+    let anchor = Anchor {
+        term,
+        base,
+        ..first_terms_anchor(2, &[0, 1, 2], state.view.epoch)
+    };
+    apply(&mut state, Command::Anchor(process(0), anchor));
+    apply(&mut state, Command::Gap(leap(1)));
+    assert_eq!(first_open(&state), term + 1);
+    assert_eq!(open_after_a_cold_start(state.clone()), term);
+    let settle = Command::SettleEnds(state.term);
+    apply(&mut state, settle);
+    assert_eq!(open_after_a_cold_start(state), term + 1);
+}
+
+#[test]
+fn no_revocation_relies_on_an_unsure_end() {
+    for sequencer in [None, Some(process(1))] {
+        let mut state = serving();
+        let earlier = state.view.epoch;
+        put(&mut state, 4, |_| {});
+        end_the_term(&mut state, sequencer);
+        assert!(state.is_judged(earlier) && !state.is_judged(state.view.epoch));
+        apply(&mut state, Command::SettleEnds(2));
+        assert!(state.is_judged(state.view.epoch));
+    }
+}
+
+#[test]
+fn a_later_terms_block_voids_them_for_the_rest_of_the_probation() {
+    let mut state = serving();
+    end_the_term(&mut state, Some(process(1)));
+    apply(&mut state, Command::Branch(leap(1), Cause::ColdStart));
+    apply(&mut state, Command::VoidTerms(2, leap(1)));
+    assert_eq!(first_open(&state), 2);
+    let epoch = state.view.epoch;
+    apply(&mut state, Command::VoidTerms(2, leap(1)));
+    assert_eq!(state.view.epoch, epoch);
+    assert_eq!(open_after_a_cold_start(state), 2);
+}
+
+/// Replicas of release 0.7.0 apply the same log.
+#[test]
+fn format_7_notes_none_of_it() {
+    let mut state = serving();
+    let view = Arc::make_mut(&mut state.view);
+    view.format = Format::V7;
+    end_the_term(&mut state, None);
+    assert_eq!(open_after_a_cold_start(state), 2);
+}

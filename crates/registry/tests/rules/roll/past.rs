@@ -1,0 +1,103 @@
+//! Old disks have the members and the minimum of their own time.
+
+use super::*;
+
+/// Stops those, restarts the replicas, and counts the members that are then awaited.
+fn awaited_without(world: &mut World, nodes: &[usize]) -> usize {
+    world.stop_nodes(nodes.iter().copied());
+    restart_replicas(world);
+    world.run(3000);
+    let awaited = world.status().awaited().len();
+    assert_eq!(world.sequencer().is_some(), awaited == 0);
+    awaited
+}
+
+fn set_minimum(world: &mut World, count: u16) {
+    world.must(Action::SetMinNodes(count));
+    world.run(2000);
+}
+
+fn grow_to(world: &mut World, count: usize) {
+    while world.nodes.len() < count {
+        let node = world.add_node();
+        world.until(15_000, |it| it.is_member(node));
+    }
+    world.run(1000);
+}
+
+#[test]
+fn a_higher_minimum_spares_only_members_that_joined_under_it() {
+    for (off, awaited) in [([0, 1], 2), ([0, 6], 0), ([5, 6], 0)] {
+        let mut world = World::serving(3);
+        set_minimum(&mut world, 4);
+        grow_to(&mut world, 7);
+        assert_eq!(awaited_without(&mut world, &off), awaited, "{off:?}");
+    }
+}
+
+#[test]
+fn a_minimum_that_was_once_1_spares_nobody_of_that_time() {
+    let mut world = World::serving(3);
+    [1, 3]
+        .into_iter()
+        .for_each(|it| set_minimum(&mut world, it));
+    assert_eq!(awaited_without(&mut world, &[2]), 1);
+}
+
+/// The two could store a write on disks from before the removal.
+#[test]
+fn a_member_that_has_left_counts_as_one_that_is_off() {
+    for format in [Format::V7, Format::NEWEST] {
+        let mut world = World::at_format(5, format).with_members(5);
+        world.must(Action::Remove(vec![world.nodes[4].id()]));
+        world.stop_nodes([4]);
+        world.until(3000, |it| it.members() == 4);
+        assert_eq!(awaited_without(&mut world, &[]), 0);
+        assert_eq!(awaited_without(&mut world, &[3]), 1);
+    }
+}
+
+#[test]
+fn a_member_that_has_joined_again_does_not() {
+    let mut world = World::serving(5);
+    world.must(Action::Remove(vec![world.nodes[4].id()]));
+    world.until(3000, |it| it.members() == 4);
+    world.reboot(4);
+    world.until(15_000, |it| it.members() == 5);
+    world.run(1000);
+    assert_eq!(awaited_without(&mut world, &[3]), 0);
+}
+
+#[test]
+fn no_minimum_from_before_format_8_spares_a_second_member() {
+    for (is_raised, off, awaited) in [(false, 3..5, 2), (true, 3..5, 2), (true, 4..5, 0)] {
+        let mut world = World::at_format(5, Format::V7).with_members(5);
+        set_minimum(&mut world, 5);
+        if is_raised {
+            world.must(Action::RaiseFormat(Format::V8));
+            world.run(2000);
+        }
+        assert_eq!(awaited_without(&mut world, &Vec::from_iter(off)), awaited);
+    }
+}
+
+#[test]
+fn after_a_recovery_nobody_is_spared_if_the_registry_had_forgotten_a_view() {
+    for has_forgotten in [false, true] {
+        let mut world = World::serving(5);
+        let old = disks(&world);
+        set_minimum(&mut world, if has_forgotten { 1 } else { 3 });
+        set_minimum(&mut world, 3);
+        if has_forgotten {
+            restart_from(&mut world, old);
+        }
+        let order = world.recovery(|_| {});
+        await_done(&mut world, &order);
+        world.await_anchors(5000);
+        world.run(1000);
+        assert_eq!(
+            awaited_without(&mut world, &[4]),
+            usize::from(has_forgotten)
+        );
+    }
+}
