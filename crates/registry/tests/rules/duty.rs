@@ -1,6 +1,7 @@
 //! Cold starts without the slots that are off duty.
 
 use kedge_core::format::Format;
+use kedge_registry::admin::Action;
 
 use crate::{
     recovery::{await_done, stays_pending},
@@ -52,27 +53,118 @@ fn a_replica_that_ran_on_does_not_stand_in_for_a_dead_member() {
     world.await_anchors(3000);
 }
 
-#[test]
-fn after_a_gap_the_members_that_ran_on_are_enough_if_they_are_most() {
-    let mut world = World::with_replicas(5).with_members(7);
+const FIRST_REGION: [usize; 3] = [0, 3, 6];
+
+fn seven_members() -> World {
+    World::with_replicas(5).with_members(7)
+}
+
+/// Two replicas and these members are lost, and then a third replica restarts. Counts the members that are then awaited.
+fn awaited_after_a_gap(world: &mut World, lost: &[usize]) -> usize {
     world.run(1000);
     (0..2).for_each(|slot| world.kill_replica(slot));
-    world.stop_nodes(4..7);
+    world.stop_nodes(lost.iter().copied());
     world.run(5000);
     let branches = world.view().branches.0.len();
     world.kill_replica(4);
     world.start_replica(4);
     world.until(3000, |it| it.view().branches.0.len() > branches);
-    world.await_anchors(3000);
+    world.run(3000);
+    let awaited = world.status().awaited().len();
+    match awaited {
+        0 => _ = world.await_anchors(500),
+        _ => assert_eq!(world.sequencer(), None),
+    }
+    awaited
+}
 
-    // A gap does not shorten the roll call of a cold start before it.
+/// A recovery may have gone on with those three, under this minimum or that of old disks.
+#[test]
+fn after_a_gap_most_members_that_ran_on_are_not_enough() {
+    for minimum in [3, 7] {
+        let mut world = seven_members();
+        world.must(Action::SetMinNodes(minimum));
+        assert_eq!(awaited_after_a_gap(&mut world, &[4, 5, 6]), 3);
+        world.excuse_the_absent();
+        world.await_anchors(3000);
+    }
+}
+
+#[test]
+fn after_a_gap_all_members_but_one_regions_are_enough() {
+    for format in [Format::V7, Format::NEWEST] {
+        let mut world = World::at_format(5, format).with_members(7);
+        assert_eq!(awaited_after_a_gap(&mut world, &FIRST_REGION), 0);
+    }
+}
+
+/// Old disks name only those three, and a recovery from them needs no second region.
+#[test]
+fn after_a_gap_a_region_that_was_once_alone_is_waited_for() {
+    let (mut world, later) = (World::with_replicas(5), [1, 2, 4, 5]);
+    world.add_nodes(7);
+    world.stop_nodes(later);
+    world.until(15_000, |it| it.members() == 3);
+    later.into_iter().for_each(|it| drop(world.reboot(it)));
+    world.until(15_000, |it| it.members() == 7);
+    assert_eq!(awaited_after_a_gap(&mut world, &FIRST_REGION), 3);
+}
+
+#[test]
+fn so_it_is_if_other_old_disks_need_no_member_that_runs() {
+    let orders = |world: &World| {
+        [
+            vec![Action::ExcuseAbsent(true), Action::ExcuseAbsent(false)],
+            vec![Action::SetMinNodes(1), Action::SetMinNodes(3)],
+            vec![Action::Remove(vec![world.nodes[7].id()])],
+        ]
+    };
+    for case in 0..3 {
+        let mut world = World::with_replicas(5).with_members(8);
+        for action in orders(&world)[case].clone() {
+            world.must(action);
+            world.run(1000);
+        }
+        assert_eq!(awaited_after_a_gap(&mut world, &FIRST_REGION), 3, "{case}");
+    }
+}
+
+#[test]
+fn no_replica_is_replaced_before_two_regions_have_borne_out_its_death() {
+    let mut world = seven_members();
+    world.script(0..7, |it| it.anchors = false);
+    (0..5).for_each(|slot| world.kill_replica(slot));
+    (2..5).for_each(|slot| world.start_replica(slot));
+    world.run(3000);
+    let order = world.recovery(|it| it.dead = vec![0, 1]);
+    await_done(&mut world, &order);
+    let order = world.draft(Action::ReplaceReplica {
+        slot: 0,
+        platform: kedge_core::ids::NodeId([7; 16]),
+    });
+    let order = world.keys.endorse(order);
+    let actions = world.status().actions;
+    world.submit(&order, 2);
+    assert_eq!(world.status().actions, actions);
+    world.script(0..7, |it| it.anchors = true);
+    await_done(&mut world, &order);
+}
+
+#[test]
+fn a_gap_does_not_shorten_the_roll_call_of_a_cold_start_before_it() {
+    let mut world = seven_members();
+    world.run(1000);
+    (0..2).for_each(|slot| world.kill_replica(slot));
+    world.stop_nodes(FIRST_REGION);
+    world.run(5000);
+    let branches = world.view().branches.0.len();
     (2..4).for_each(|slot| world.kill_replica(slot));
     (2..4).for_each(|slot| world.start_replica(slot));
     world.run(5000);
     assert_eq!(world.status().awaited().len(), 3);
     world.kill_replica(4);
     world.start_replica(4);
-    world.until(3000, |it| it.view().branches.0.len() > branches + 2);
+    world.until(3000, |it| it.view().branches.0.len() > branches + 1);
     world.run(5000);
     assert_eq!(world.status().awaited().len(), 3);
 }
@@ -82,9 +174,9 @@ fn a_cold_start_calls_the_whole_roll_although_a_gap_came_before_it() {
     let mut world = World::with_replicas(5).with_members(7);
     world.run(1000);
     (0..2).for_each(|slot| world.kill_replica(slot));
-    world.stop_nodes(4..7);
+    world.stop_nodes(FIRST_REGION);
     world.run(5000);
-    world.script(0..4, |it| it.anchors = false);
+    world.script(0..7, |it| it.anchors = false);
     for slots in [4..5, 2..4] {
         slots.clone().for_each(|slot| world.kill_replica(slot));
         slots.for_each(|slot| world.start_replica(slot));
