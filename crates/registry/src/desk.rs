@@ -540,6 +540,12 @@ impl Registry {
                 {
                     None
                 }
+                // † A rollback could take a certificate's entry from the admin log unnoticed, and leave it valid.
+                None if matches!(order.signed.order.action, Action::Certify(_))
+                    && self.is_unwitnessed(order) =>
+                {
+                    None
+                }
                 None if let Action::Certify(certify) = &order.signed.order.action => {
                     let secret = state.view.secret.anchored_hash();
                     // † A repeat gets a certificate from today's root, so it needs today's leave.

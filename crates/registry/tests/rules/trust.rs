@@ -212,7 +212,7 @@ fn a_withdrawn_escrow_is_refused() {
 }
 
 /// By the first admin, as a certifier.
-fn certification(world: &mut World) -> Endorsed<Order> {
+pub fn certification(world: &mut World) -> Endorsed<Order> {
     world.must(create(&["pay"]));
     let certifier = world.keys.admins[0].public();
     let grant = CustodyChange::Grant(certifier, [Duty::Certify(pay())].into());

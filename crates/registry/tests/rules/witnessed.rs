@@ -6,6 +6,7 @@ use kedge_registry::admin::{Action, Answer};
 use crate::{
     orders::create,
     revocations::{instance, with_app},
+    trust::certification,
     world::World,
 };
 
@@ -80,4 +81,17 @@ fn no_witness_is_named_that_cannot_read_the_format() {
     assert!(waits, "{answer:?}");
     world.old_witness = None;
     assert!(matches!(world.submit(&order, 5), Answer::Done { .. }));
+}
+
+#[test]
+fn a_certificate_is_given_only_once_the_witnesses_know_of_its_entry() {
+    let mut world = World::serving(3);
+    world.name_witnesses();
+    let order = certification(&mut world);
+    let off = std::mem::take(&mut world.witnesses);
+    let answer = world.submit(&order, 5);
+    let waits = matches!(&answer, Answer::Pending(why) if why.contains("witnesses"));
+    assert!(waits, "{answer:?}");
+    world.witnesses = off;
+    assert!(matches!(world.submit(&order, 2), Answer::MayCertify(..)));
 }
