@@ -5,6 +5,7 @@ use kedge_core::{
     revise::Revise,
     write::{Action, Write},
 };
+use serde_json::Value;
 
 use super::patience::Patience;
 
@@ -21,28 +22,55 @@ pub async fn vouch_for_reads(client: &Client, name: &str) -> Result<(), Error> {
         ))
     };
     let unanswered = [Code::Unavailable, Code::OutcomeUnknown, Code::Overloaded];
-    match Patience::new().persist(futile).await {
-        Err(error) if unanswered.contains(&error.code) => {
-            let why = format!(
-                "what was there already may not be saved yet: {}",
-                error.message
-            );
-            Err(Error::new(Code::OutcomeUnknown, why))
-        }
-        // † That refusal comes from the node alone, and waits for nobody.
-        Err(error) if error.code == Code::Forbidden && has_witnesses(client).await? => {
-            let why = format!(
-                "only a client that may write {name:?} can make sure that the witnesses have what was there already; to compare only, add --dry-run"
-            );
-            Err(Error::new(Code::Forbidden, why))
-        }
-        _ => Ok(()),
+    let error = match Patience::new().persist(futile).await {
+        // † Only a block decides a condition. A node can give any other refusal alone, and at once.
+        Err(error) if error.code != Code::VersionMismatch => error,
+        _ => return Ok(()),
+    };
+    let is_refused = !unanswered.contains(&error.code);
+    // † That refusal has waited for nobody.
+    if is_refused && lacks_witnesses(client).await? {
+        return Ok(());
     }
+    let why = match error.code {
+        Code::Forbidden => format!(
+            "only a client that may write {name:?} can make sure that the witnesses have what was there already; to compare only, add --dry-run"
+        ),
+        _ => format!(
+            "what was there already may not be saved yet: {}",
+            error.message
+        ),
+    };
+    let code = if is_refused {
+        error.code
+    } else {
+        Code::OutcomeUnknown
+    };
+    Err(Error::new(code, why))
 }
 
-async fn has_witnesses(client: &Client) -> Result<bool, Error> {
-    let status = Patience::new().persist(|| client.status()).await?;
-    let status = status.json.parse::<serde_json::Value>().unwrap_or_default();
-    // A node that has no view yet says null, and one of 0.6.0 says nothing.
-    Ok(status.get("has_witnesses").is_some_and(|it| *it != false))
+async fn lacks_witnesses(client: &Client) -> Result<bool, Error> {
+    let ask = || async { says_none(&client.status().await?.json) };
+    Patience::new().persist(ask).await
+}
+
+fn says_none(status: &str) -> Result<bool, Error> {
+    let status = status.parse::<Value>().unwrap_or_default();
+    // † One that is cut off may not have heard of them.
+    if status["state"] != "serving" {
+        let why = "no key node can say now whether the cluster has witnesses";
+        return Err(Error::new(Code::Unavailable, why));
+    }
+    // A node of 0.7.0 says nothing, although it may have some.
+    Ok(status["has_witnesses"] == false)
+}
+
+#[test]
+fn only_a_serving_nodes_plain_word_shows_that_there_are_no_witnesses() {
+    let says = |state, rest| says_none(&format!(r#"{{"state": "{state}"{rest}}}"#)).ok();
+    assert_eq!(says("serving", r#", "has_witnesses": false"#), Some(true));
+    assert_eq!(says("serving", r#", "has_witnesses": true"#), Some(false));
+    assert_eq!(says("serving", ""), Some(false));
+    assert_eq!(says("refusing", r#", "has_witnesses": false"#), None);
+    assert!(says_none("<html>").is_err());
 }
