@@ -17,6 +17,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [Python's repeat had another key, so its first attempt undid later writes](../bugs/pythons-repeat-had-another-key.md) | 0.8.0 | current |
 | [Four small wrong answers](../bugs/four-small-wrong-answers.md) | 0.8.0 | current |
 | [A successor key signed in the old key's form](../bugs/a-successor-key-signed-in-the-old-form.md) | 0.8.0 | current |
 | [A secret's `ttl` aborted every node](../bugs/a-secrets-ttl-aborted-every-node.md) | 0.8.0 | current |

@@ -90,6 +90,20 @@ impl Action {
         }
     }
 
+    /// Whether its repeat is known by its verb and name alone.
+    pub fn repeat_may_differ(&self) -> bool {
+        match self {
+            // A name can be free again, and each attempt to take it has its own dates and ids.
+            Self::LabelKey {
+                unchanged_since, ..
+            } => *unchanged_since == 0,
+            Self::Revise(Revise::Amend(it)) => it.unchanged_since == 0,
+            // Their verb says all that they do.
+            Self::Key(_) | Self::Revise(Revise::Purge) => true,
+            _ => false,
+        }
+    }
+
     /// Whether it only takes values away, from sight or for good.
     pub fn removes(&self) -> bool {
         use Revise::{Delete, DeleteNewest, Destroy, Purge};
@@ -183,7 +197,7 @@ pub struct WriteId {
     /// Its caller may repeat it under another id, so it can get [`Outcome::Overtaken`].
     #[serde(with = "crate::format::since_6")]
     pub may_be_repeated: bool,
-    /// A hash of what that caller asked for, if the write is built from a read and so differs between repeats.
+    /// A hash of what that caller asked for, if its repeats can differ: by their idempotency keys, or by a read that they are built from.
     #[serde(with = "crate::format::since_6")]
     pub call: Option<[u8; 16]>,
 }

@@ -230,6 +230,44 @@ fn a_late_vault_write_undoes_nothing_although_its_repeat_was_built_from_another_
     }
 }
 
+/// As when a program calls Python's `put` or `delete` again.
+#[test]
+fn a_late_write_undoes_nothing_although_its_repeat_had_another_idempotency_key() {
+    let cluster = Cluster::start();
+    let (_running, agent) = agent(&cluster);
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::from_profile(&profile).unwrap() });
+    for (method, body, late) in [
+        ("PUT", "first", Action::put("first")),
+        ("DELETE", "", Action::Delete),
+    ] {
+        // Under one lease the late one is born before the repeat, like an attempt that was held.
+        for turn in 0.. {
+            assert!(turn < 10, "each undid a later write");
+            let name = format!("{method}-{turn}");
+            agent.put(&name, "before").ok();
+            runtime.block_on(client.renew_lease()).unwrap();
+            let (path, key) = (
+                format!("/v1/secrets/{name}"),
+                format!("Idempotency-Key: repeat-{name}"),
+            );
+            agent.request(method, &path, &[&key], body.as_bytes()).ok();
+            agent.put(&name, "later").ok();
+            let first = Write {
+                idempotency_key: Some(format!("first-{name}")),
+                ..always(&name, late.clone())
+            };
+            let sent = client.write_under(first, Some(Default::default()));
+            if let Err(error) = runtime.block_on(sent) {
+                assert!(error.message.contains("overtaken"), "{error}");
+                assert_eq!(agent.get(&name).ok(), "later");
+                break;
+            }
+        }
+    }
+}
+
 #[test]
 fn deleting_a_doomed_transit_key_ends_the_changes_in_doubt() {
     let cluster = Cluster::start();

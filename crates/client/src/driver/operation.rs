@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kedge_core::{
     derive::DeriveRequest,
     frames::{Reply, Request, Which},
-    ids::{NodeId, Nonce},
+    ids::{Hash, NodeId, Nonce},
     limits::MAX_VALUE_BYTES,
     query::{Found, Query},
     write::{Action, Write, WriteId},
@@ -115,12 +115,14 @@ impl Derive {
 
 impl Operation {
     pub fn write(write: Write, nonce: Option<SharedNonce>, asker: &Asker) -> Self {
-        // A key from an SDK's id is a new one once the program itself repeats its call.
-        let is_tied = asker.chooses_keys && write.idempotency_key.is_some();
+        // † A program that makes its call again can get a new key from its library, as from Python's and AWS's.
+        let has_key_in_hash = write.idempotency_key.is_some()
+            && (asker.chooses_keys || !write.action.repeat_may_differ());
+        let keyless = || Hash::of("kedge keyless write", &(&write.action, write.condition));
         Self::Write(Box::new(Identified {
             id: None,
-            may_be_repeated: nonce.is_some() && !is_tied,
-            call: asker.call,
+            may_be_repeated: nonce.is_some(),
+            call: (asker.call).or_else(|| has_key_in_hash.then(|| keyless().truncated())),
             nonce,
             write,
         }))

@@ -8,8 +8,7 @@ use kedge_core::{
     audit::Verb,
     ids::{AppId, Hash},
     log::Key,
-    revise::Revise,
-    write::{Action, Outcome, Receipt, Write},
+    write::{Outcome, Receipt, Write},
 };
 
 use super::{DigestKey, Draft, Facts};
@@ -63,20 +62,10 @@ pub(super) fn request_of(job: &ClientWrite, app: AppId, key: &DigestKey) -> [u8;
         return job.hashed.request_hash;
     }
     let Write { name, action, .. } = &job.hashed.write;
-    let repeat_may_differ = match action {
-        // A name can be free again, and each attempt to take it has its own dates and ids.
-        Action::LabelKey {
-            unchanged_since, ..
-        } => *unchanged_since == 0,
-        Action::Revise(Revise::Amend(it)) => it.unchanged_since == 0,
-        // Their verb says all that they do, and a repeat may have another key.
-        Action::Key(_) | Action::Revise(Revise::Purge) => true,
-        _ => false,
-    };
     let mut request: [u8; 16] = match job.id.call {
         // Keyed, since a receipt must not confirm a guess at a value.
         Some(call) => Hash::of(DOMAIN, &(app, Some(key.value_hash(&call)), name)).truncated(),
-        None if repeat_may_differ => {
+        None if action.repeat_may_differ() => {
             Hash::of(DOMAIN, &(app, None::<()>, name, Verb::of(action))).truncated()
         }
         None => Hash::of(DOMAIN, &(app, Some(job.hashed.request_hash))).truncated(),
