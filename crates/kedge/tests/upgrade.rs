@@ -284,8 +284,8 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
         raise(cluster).fails(1, "registry slot 2");
         roll(cluster, &[5], new);
         cluster.restart_authority_as(&old.executable);
-        roll_witnesses(cluster, 0..3, &old.executable);
         roll(cluster, &[5, 4, 3, 2, 1, 0], &old.executable);
+        roll_witnesses(cluster, 0..3, &old.executable);
         roll(cluster, &[1, 3, 5, 0, 2], new);
         raise(cluster).fails(1, "the authority at");
         cluster.restart_authority_as(new);
@@ -293,13 +293,17 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
             Some(raise(cluster)).filter(|it| !it.stderr.contains("the authority at"))
         });
         refused.fails(1, "not known to read format 8");
+        roll_witnesses(cluster, 1..3, new);
         roll(cluster, &[4], new);
-        roll_witnesses(cluster, 0..2, new);
-        if let Some(last) = cluster.manifest.witnesses.last().cloned() {
-            raise(cluster).fails(1, &format!("the witness at {}", last.address));
+        if let Some(old) = cluster.manifest.witnesses.first().cloned() {
+            wait_until("the raise to name the old witness", || {
+                let refused = raise(cluster);
+                refused.fails(1, "read format 8");
+                (refused.stderr).contains(&format!("the witness at {}", old.address))
+            });
             // It has met the question that it can't read.
-            cluster.stop(&last, Signal::TERM);
-            start_as(cluster, &last, new);
+            cluster.stop(&old, Signal::TERM);
+            start_as(cluster, &old, new);
         }
         assert_eq!(cluster.status()["format"], old.format);
         let names_risks = |cluster: &Cluster| {

@@ -612,17 +612,6 @@ impl Registry {
             return (!order.is_on_its_way)
                 .then(|| Answer::Refused(self.worded(Denial::ForNow { why })));
         }
-        // † A witness that can't read the notes confirms no write.
-        if let (Action::RaiseFormat(format), false) =
-            (&order.signed.order.action, order.is_on_its_way)
-            && *format > self.view().format
-        {
-            match self.do_witnesses_read(*format) {
-                Ok(true) => {}
-                Ok(false) => return None,
-                Err(why) => return Some(Answer::Refused(self.worded(Denial::ForNow { why }))),
-            }
-        }
         if !is_recovery && !self.state().defers(&order.signed.order.action) {
             self.submit(order, RESEND_AFTER);
         }

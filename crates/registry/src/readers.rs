@@ -71,8 +71,25 @@ impl Registry {
         }
     }
 
+    pub(crate) fn could_raise_but_for_witnesses(&self) -> bool {
+        self.view().format < Format::NEWEST && self.readers_inside(Format::NEWEST).is_ok()
+    }
+
     /// The releases that read the format, if every server runs one.
     fn readers_of(&self, format: Format) -> Result<BTreeSet<Hash>, String> {
+        let readers = self.readers_inside(format)?;
+        // † A witness that can't read the notes confirms no write.
+        match (self.witness_without(format)).filter(|_| format > self.view().format) {
+            Some(witness) => Err(format!(
+                "the witness at {} is silent, or can't read format {format}: start or upgrade it first",
+                witness.address
+            )),
+            None => Ok(readers),
+        }
+    }
+
+    /// The same, without regard to witnesses.
+    fn readers_inside(&self, format: Format) -> Result<BTreeSet<Hash>, String> {
         let mut old = self.readers.old_authorities.iter();
         if let Some((address, _)) = old.find(|&(_, &unread)| format >= unread) {
             return Err(format!(

@@ -49,8 +49,6 @@ pub(crate) struct Witnessing {
     since: Option<Duration>,
     /// Those that an order would name, and when it last came.
     candidates: (Vec<Witness>, Duration),
-    /// When a raise began to ask for their formats. It does so for [`CANDIDATES_LAPSE`].
-    raise_at: Option<Duration>,
     /// The key nodes that wait to hear of a higher version than this.
     askers: BTreeMap<IncarnationId, u64>,
 }
@@ -111,7 +109,6 @@ impl Registry {
         if now >= it.candidates.1 + CANDIDATES_LAPSE {
             it.candidates.0.clear();
         }
-        it.raise_at.take_if(|at| now >= *at + CANDIDATES_LAPSE);
         if it.asked(state).next().is_none() {
             if it.since.is_some() {
                 *it = Witnessing::default();
@@ -184,7 +181,8 @@ impl Registry {
         };
         let asked = Vec::from_iter(it.asked(state).cloned());
         let mut requests = Vec::from_iter(asked.iter().map(|it| (it.clone(), request(&it.id))));
-        if it.raise_at.is_some() {
+        // No sooner, since an older witness logs each message that it can't read.
+        if self.could_raise_but_for_witnesses() {
             requests.extend(asked.iter().map(|it| (it.clone(), Request::AskFormat)));
         }
         for (witness, request) in requests {
@@ -292,24 +290,10 @@ impl Registry {
         })
     }
 
-    /// Whether all have said that they read the format. Fails once one has had its time for that.
-    pub(crate) fn do_witnesses_read(&mut self, format: Format) -> Result<bool, String> {
-        let (state, now) = (self.group.machine(), self.timer.now());
-        let it = &mut self.witnessing;
-        let mut all = state.witnesses().all();
-        let Some(witness) = all.find(|witness| !it.records.reads(&witness.id, format, now)) else {
-            return Ok(true);
-        };
-        if it.raise_at.is_none() {
-            it.ask_now();
-        }
-        match now < *it.raise_at.get_or_insert(now) + STALLED_AFTER {
-            true => Ok(false),
-            false => Err(format!(
-                "the witness at {} is silent, or can't read format {format}: start or upgrade it first",
-                witness.address
-            )),
-        }
+    /// One that has not lately said that it reads the format.
+    pub(crate) fn witness_without(&self, format: Format) -> Option<&Witness> {
+        let mut all = self.state().witnesses().all();
+        all.find(|it| !self.witnessing.records.reads(&it.id, format, self.now()))
     }
 
     pub(crate) fn silent_among<'a>(

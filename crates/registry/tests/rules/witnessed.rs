@@ -47,16 +47,16 @@ fn after_a_gap_nothing_is_served_before_the_witnesses_have_answered() {
 #[test]
 fn the_format_rises_only_once_every_witness_reads_it() {
     let mut world = World::at_format(3, Format::V7).with_members(3);
+    world.old_witness = Some(IncarnationId([2; 32]));
     world.name_witnesses();
     let raise = || Action::RaiseFormat(Format::V8);
-    world.old_witness = Some(IncarnationId([2; 32]));
     world.must_refuse(raise(), "is silent, or can't read format 8");
-    // What the others said then counts no more.
-    world.run(10_000);
+    // This one gets its former release back.
     world.old_witness = Some(IncarnationId([3; 32]));
+    world.run(3000);
     world.must_refuse(raise(), "is silent, or can't read format 8");
-    world.run(10_000);
     world.old_witness = None;
+    world.run(1000);
     world.must(raise());
     assert_eq!(world.view().format, Format::V8);
 }
