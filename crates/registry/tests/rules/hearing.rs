@@ -177,6 +177,28 @@ fn a_lost_view_counts_after_a_later_revocation_or_other_admins() {
     }
 }
 
+/// Revoking it again no longer silences a broken node, so something else must.
+#[test]
+fn one_accepted_loss_ends_that_for_good() {
+    let (mut world, view) = with_a_forgotten_restoration(its_platform);
+    world.script(0..3, |it| it.anchors = true);
+    assert!(is_heard(&mut world, appeal(&view)));
+    world.stop_nodes([3]);
+    crate::branches::accept_loss(&mut world);
+    for starts_cold in [false, true] {
+        if starts_cold {
+            let now = disks(&world);
+            restart_from(&mut world, now);
+        }
+        world.nodes[3].view = Some(view.clone());
+        world.reboot(3);
+        world.until(2000, |it| it.denial(3).is_some());
+        assert!(!is_heard(&mut world, appeal(&view)));
+        assert!(!is_heard(&mut world, ToRegistry::Object(view.view.mark())));
+        world.await_anchors(3000);
+    }
+}
+
 #[test]
 fn a_revoked_node_with_the_first_root_does_not_stop_a_registry_that_has_run_on() {
     let mut world = World::serving(4);
