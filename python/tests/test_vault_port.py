@@ -362,9 +362,13 @@ def test_the_trail_has_each_step_under_the_clients_own_name(opened):
     kedge(opened["admin"], "app", "create", "traced")
     client = eventually(lambda: logged_in(opened, "traced"))
     client.session.headers["X-Request-Id"] = "order-7"
+    # Only their times order the records of different nodes, and those are whole seconds.
+    time.sleep(2)
     with pytest.raises(hvac.exceptions.InvalidPath):
         password(client)
+    time.sleep(2)
     client.auth.token.revoke_self()
+    time.sleep(2)
     with pytest.raises(hvac.exceptions.Forbidden):
         password(client)
 
@@ -372,12 +376,13 @@ def test_the_trail_has_each_step_under_the_clients_own_name(opened):
         lines = kedge(opened["admin"], "audit", "export").splitlines()
         own = [it for it in map(json.loads, lines) if it.get("app") == "traced"]
         assert {it["instance"] for it in own} <= {"oidc://lives/traced"}
+        own.sort(key=lambda it: it["time"])
         return [(it["event"], it["result"], it["request_id"]) for it in own]
 
     wait_until(lambda: len(events()) >= 4)
-    assert sorted(events()) == [
-        ("get", "not_found", "order-7"),
+    assert events() == [
         ("login", "ok", None),
+        ("get", "not_found", "order-7"),
         ("logout", "ok", "order-7"),
         ("vault", "forbidden", "order-7"),
     ]
