@@ -130,6 +130,8 @@ def check(mutations: list[Mutation]) -> list[str]:
             problems.append(f"{it.name}: no † comment says {it.mark!r}")
         if bool(it.caught_by) == bool(it.survives):
             problems.append(f"{it.name}: give either caught_by or survives")
+        if re.search(r"\bowed\b", it.survives):
+            problems.append(f"{it.name}: write the test that it is owed")
         *within, test = it.caught_by.split(" ")[-1].split("::")
         if it.caught_by and not (test in homes and homes[test].issuperset(within)):
             problems.append(f"{it.name}: there is no test {it.caught_by}")
