@@ -14,12 +14,19 @@ fn serve_after(set_up: Checked<World>) {
         panic!("the set-up failed");
     };
     world.set_load(Some(Load::Mixed(STEP)));
-    world.run_for(20 * SECOND).unwrap();
+    if let Err(broken) = world.run_for(20 * SECOND) {
+        assert!(broken.what.contains("is applied, and so was"), "{broken}");
+        let is_served = world
+            .ready_leader()
+            .is_some_and(|it| it.status().awaited().is_empty());
+        assert!(is_served, "the roll call still waits: {broken}");
+        panic!("a second history takes the place of the write's");
+    }
 }
 
 /// The two that run on would see the same if the replicas had restarted beside one dead node.
 #[test]
-#[should_panic(expected = "P2")]
+#[should_panic(expected = "a second history takes the place of the write's")]
 fn known_issue_a_process_that_ran_on_does_not_know_what_its_twin_stored() {
     let play = || -> Checked<World> {
         let mut world = without_an_issuer(3)?;
@@ -52,7 +59,7 @@ fn known_issue_a_process_that_ran_on_does_not_know_what_its_twin_stored() {
 
 /// The first replicas never start cold, so they call no roll.
 #[test]
-#[should_panic(expected = "P2")]
+#[should_panic(expected = "a second history takes the place of the write's")]
 fn known_issue_replicas_that_were_cloned_call_no_roll() {
     let play = || -> Checked<World> {
         let mut world = without_an_issuer(3)?;
