@@ -1,10 +1,11 @@
 //! The admins, who repeat each order until the registry has decided it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kedge_core::{
     ids::{IncarnationId, Nonce},
     trust::Endorsed,
+    view::View,
     wire,
 };
 use kedge_node::has_foreign_view;
@@ -15,6 +16,7 @@ use rand::RngExt;
 
 use crate::{
     oracle::require,
+    removals::needs_the_flag,
     violation::Checked,
     world::{Event, Input, MachineId, World, clock::true_wall_ms, keys::Keys},
 };
@@ -39,6 +41,7 @@ pub(crate) struct Admin {
     pub doubts_overruled: u64,
     pub harmed_majorities: u64,
     pub excuses: u64,
+    pub removals_with_loss: u64,
     /// Since when a restarted cluster has waited only for machines that the admin has retired.
     held_up_since: Option<Duration>,
     /// By id, the answers to calls that were no errand's.
@@ -49,6 +52,8 @@ struct Errand {
     action: Action,
     /// With the replica whose status it was made from.
     order: Option<(u8, Endorsed<Order>)>,
+    /// The view in which the order was made.
+    view: Option<Arc<View>>,
     doubted_since: Option<Duration>,
     is_alone: bool,
     must_fail: bool,
@@ -65,6 +70,7 @@ impl Admin {
             doubts_overruled: 0,
             harmed_majorities: 0,
             excuses: 0,
+            removals_with_loss: 0,
             held_up_since: None,
             answers: BTreeMap::new(),
         }
@@ -113,6 +119,7 @@ impl World {
         self.admin.errands.push(Some(Errand {
             action,
             order: None,
+            view: None,
             doubted_since: None,
             is_alone,
             must_fail,
@@ -208,6 +215,7 @@ impl World {
                     false => self.keys.endorse(order),
                 };
                 errand.order = Some((status.replica, order));
+                errand.view = Some(status.view);
                 self.call(id as usize);
             }
             (Answer::Done { epoch, .. }, action) => {
@@ -233,8 +241,15 @@ impl World {
                 tracing::info!("the admin makes it again: {action}");
                 errand.order = None;
             }
-            (Answer::Refused(why), Action::Remove(nodes)) if why.contains("--accept-loss") => {
+            (Answer::Refused(why), Action::Remove(nodes))
+                if needs_the_flag(
+                    &why,
+                    nodes,
+                    errand.view.iter().chain(&whole_view).map(|it| &**it),
+                )? =>
+            {
                 tracing::info!("the admin agrees: {why}");
+                self.admin.removals_with_loss += 1;
                 (errand.action, errand.order) = (Action::RemoveWithLoss(nodes.clone()), None);
             }
             (Answer::Refused(why), action) => {

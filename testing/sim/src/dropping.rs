@@ -433,7 +433,7 @@ fn members_that_were_cut_off_wait_for_those_that_could_have_gone_on() -> Checked
 }
 
 /// An issuer's nodes would make a recovery wait in any case.
-fn without_an_issuer(nodes: usize) -> Checked<World> {
+pub(crate) fn without_an_issuer(nodes: usize) -> Checked<World> {
     dealt_without_an_issuer(nodes, 3, 0)
 }
 

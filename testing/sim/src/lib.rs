@@ -28,6 +28,7 @@ mod oracle;
 mod progress;
 #[cfg(test)]
 mod regressions;
+mod removals;
 pub mod rollbacks;
 #[cfg(test)]
 mod rotations;

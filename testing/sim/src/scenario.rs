@@ -92,6 +92,10 @@ fn run_as(seed: u64, has_batches: bool) -> Report {
         world.oracle.history.batches.len() as u64,
     );
     counts.insert("blocks".to_owned(), world.oracle.history.head.height);
+    counts.insert(
+        "removals with a loss".to_owned(),
+        world.admin.removals_with_loss,
+    );
     counts.insert("doubts overruled".to_owned(), world.admin.doubts_overruled);
     counts.insert(
         "harmed majorities".to_owned(),

@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 use super::{office::TeamId, stage::Stage};
 use crate::{
     oracle::require,
+    removals::needs_the_flag,
     violation::Checked,
     world::{Event, Input},
 };
@@ -56,11 +57,13 @@ impl Stage {
 
     /// By the view that this replica has.
     pub fn must_obey(&self, slot: usize, team: TeamId) -> bool {
-        let (world, line) = (&self.world, self.office.teams[team].line());
-        let registry = world
-            .replica_at(slot, 0)
-            .and_then(|pid| world.processes[pid].registry());
-        registry.is_some_and(|it| world.known_forks().must_obey(it.view(), &line))
+        let (forks, line) = (self.world.known_forks(), self.office.teams[team].line());
+        (self.view_at(slot)).is_some_and(|it| forks.must_obey(it, &line))
+    }
+
+    fn view_at(&self, slot: usize) -> Option<&kedge_core::view::View> {
+        let pid = self.world.replica_at(slot, 0)?;
+        Some(self.world.processes[pid].registry()?.view())
     }
 
     /// From any replica that runs.
@@ -145,8 +148,13 @@ impl Stage {
                 }
                 Some(Answer::Refused(why)) => {
                     if let Action::Remove(nodes) = &order.statement.action
-                        && why.contains("--accept-loss")
+                        && needs_the_flag(
+                            &why,
+                            nodes,
+                            self.view_at(slot).into_iter().chain([&*status.view]),
+                        )?
                     {
+                        self.world.forks().count("removals with a loss");
                         return self.order(team, Action::RemoveWithLoss(nodes.clone()));
                     }
                     require!(
