@@ -3,6 +3,7 @@
 use std::{
     fs,
     os::unix::fs::symlink,
+    path::Path,
     process::Command,
     time::{Duration, Instant},
 };
@@ -40,6 +41,13 @@ fn replace(server: &Server, [away, back]: [&str; 2]) {
 
 fn mount(servers: &[Server]) {
     change(servers, |it| replace(it, ["hidden", "volume"]));
+}
+
+pub fn remove_note(data: &Path) {
+    let files = fs::read_dir(data.parent().unwrap()).unwrap();
+    let notes =
+        (files.flatten()).filter(|it| it.file_name().to_string_lossy().starts_with("reached-"));
+    notes.for_each(|it| fs::remove_file(it.path()).unwrap());
 }
 
 fn lose_power(cluster: &mut Cluster, meanwhile: impl Fn(&Server)) {
@@ -210,6 +218,44 @@ fn a_power_cut_with_one_old_or_empty_disk_of_each_kind_needs_no_admin() {
     }
 }
 
+/// Every other server is restored with its note, so only the first node's note can tell.
+fn with_a_late_volume(beneath: &str) -> Cluster {
+    let mut cluster = with_old_copies("old");
+    let late = cluster.manifest.nodes[0].data.clone();
+    lose_power(&mut cluster, |it| match it.data == late {
+        true => replace(it, ["volume", beneath]),
+        false => {
+            replace(it, ["lost", "old"]);
+            remove_note(&it.data);
+        }
+    });
+    let awaited = "the cluster has restarted, and waits for";
+    wait_until("the node's word", || {
+        let log = fs::read_to_string(&cluster.manifest.nodes[0].log).unwrap();
+        log.contains("Mount its volume")
+    });
+    assert_refuses(&cluster, awaited);
+    cluster
+}
+
+#[test]
+fn a_folder_that_is_behind_its_note_answers_neither_a_roll_call_nor_a_recovery() {
+    let cluster = with_a_late_volume("empty");
+    (cluster.admin(&["recover"])).fails(6, "members that have not answered");
+    mount(&cluster.manifest.nodes[..1]);
+    assert_eq!(first_answer(&cluster), "true");
+}
+
+#[test]
+fn a_volume_that_is_gone_for_good_is_given_up_with_its_note() {
+    let mut cluster = with_a_late_volume("old");
+    let node = cluster.manifest.nodes[0].clone();
+    cluster.kill(&node);
+    remove_note(&node.data);
+    cluster.restart(&node);
+    assert_eq!(first_answer(&cluster), "old");
+}
+
 #[test]
 fn replicas_that_are_restored_for_good_go_on_after_a_plain_recovery() {
     let mut cluster = with_old_copies("volume");
@@ -229,8 +275,7 @@ fn nodes_that_refuse_the_registry_for_a_fork_beneath_still_see_their_volumes() {
     let go_unnoticed = |cluster: &mut Cluster, folders| {
         lose_power(cluster, |server| {
             replace(server, folders);
-            let note = |slot| server.data.with_file_name(format!("reached-{slot}"));
-            (0..3).for_each(|slot| _ = fs::remove_file(note(slot)));
+            remove_note(&server.data);
         })
     };
     go_unnoticed(&mut cluster, ["volume", "beneath"]);

@@ -38,7 +38,7 @@ pub use join::restored::{restored_store, write_first_view};
 pub use join::secret::{exchange_binding, stored_secret};
 pub use knowledge::has_foreign_view;
 pub use message::*;
-pub use node::Node;
+pub use node::{Node, Reached};
 pub use serve::backup::Backup;
 pub use serve::gate::*;
 pub use serve::loan::{Lent, Loan, Lookup, Wanted};

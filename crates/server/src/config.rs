@@ -66,6 +66,9 @@ pub struct NodeConfig {
     /// A folder of endorsed releases: see [`files::release_path`].
     pub releases: PathBuf,
     pub data: PathBuf,
+    // Lets a node with a read-only folder tell a missing volume from an emptied disk. Unset, as for a replica.
+    /// Where to note how far the log has got, if the trust root's folder is read-only. It must lie outside `data`.
+    pub note_folder: Option<PathBuf>,
     pub authorities: Vec<String>,
     /// Every replica's advertised address, by slot.
     pub registry: Vec<String>,
@@ -165,12 +168,13 @@ impl ConfigFile for ReplicaConfig {
 
 impl ConfigFile for NodeConfig {
     fn paths(&mut self) -> Vec<&mut PathBuf> {
-        vec![
+        let always = [
             &mut self.trust_root,
             &mut self.credential,
             &mut self.releases,
             &mut self.data,
-        ]
+        ];
+        always.into_iter().chain(&mut self.note_folder).collect()
     }
 
     fn check(&self) -> Result<()> {

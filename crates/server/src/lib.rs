@@ -22,6 +22,7 @@ pub mod memory;
 mod metrics;
 pub mod node;
 pub mod notary;
+mod note;
 pub mod overview;
 mod process;
 pub mod replica;

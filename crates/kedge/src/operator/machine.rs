@@ -169,6 +169,7 @@ pub fn write_node(
 ) -> Result<()> {
     let credential = write_identity(folder, operator, papers, "node")?;
     let config = NodeConfig {
+        note_folder: None,
         trust_root: TRUST_ROOT.into(),
         credential,
         releases: RELEASES.into(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kedge_core::{
     ids::Nonce,
     keying::Keying,
+    log::Highest,
     session::{DiskReport, Fenced, ToRegistry},
 };
 
@@ -124,6 +125,15 @@ impl Node {
             .filter(|it| it.head.height > 0);
         let stamps = log_ends.chain(self.knowledge.testimony());
         let stamp = stamps.max_by_key(|it| (it.era, it.head.height));
+        // † A folder that is behind its note is no answer, unless the others have all that it lacks.
+        let lacked = self.progress.lacked();
+        let highest_stored = match self.disk.opening().and_then(Opening::highest_stored) {
+            Some(own) => Some(lacked.map_or(own, |it| Highest {
+                term: it.term.max(own.term),
+                version: it.version.max(own.version),
+            })),
+            None => lacked.filter(|_| disk.is_some()),
+        };
         let report = ToRegistry::Fenced(Box::new(Fenced {
             attempt: fence.attempt,
             view,
@@ -133,8 +143,7 @@ impl Node {
             disk,
             served,
             was_paused: self.cx.was_paused(),
-            highest_stored: (self.disk.opening().and_then(Opening::highest_stored))
-                .filter(|_| fence.keeps_all && fence.has_keys),
+            highest_stored: highest_stored.filter(|_| fence.keeps_all && fence.has_keys),
         }));
         // † The replica that fenced it may be gone, and only an answer to this lifts the fence.
         let best = self.replicas.best(self.cx.now);

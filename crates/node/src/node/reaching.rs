@@ -12,7 +12,7 @@ use kedge_core::{
     view::Slot,
 };
 
-use super::Node;
+use super::{Node, reached::Shortfall};
 use crate::{Message, Spread, opening::Opening, write::tail::later_term};
 
 /// Just over the longest round trip, at first.
@@ -205,7 +205,7 @@ impl Node {
     }
 
     fn send_links(&mut self, answered: Seats) {
-        let links = Links {
+        let mut links = Links {
             id: self.cx.now.as_micros() as u64,
             epoch: self.cx.view.epoch,
             answered,
@@ -219,6 +219,16 @@ impl Node {
             later_term: (self.disk.ledger())
                 .and_then(|it| later_term(&it.store, &self.cx.view, &self.knowledge.stamp)),
         };
+        match self.shortfall() {
+            Shortfall::Nothing => {}
+            // A log that can't be read may have more still.
+            Shortfall::WritesUpTo(_) if links.is_unchecked && links.tail_version.is_none() => {}
+            Shortfall::WritesUpTo(version) => {
+                links.is_unchecked = true;
+                links.tail_version = links.tail_version.max(Some(version));
+            }
+            Shortfall::History => return,
+        }
         let replica = self.replicas.best(self.cx.now);
         self.cx.tell_registry(replica, ToRegistry::Links(links));
     }

@@ -25,7 +25,6 @@ use super::{
     health::Health,
     input::{Input, QUEUE},
     log,
-    note::Note,
     shelf::Shelf,
 };
 use crate::{
@@ -35,6 +34,7 @@ use crate::{
     genesis::Memory,
     keyring::{Held, Keyring, LACKS_ROOT},
     notary::{Errand, Workers},
+    note::Note,
     overview::page,
     process::{Sleeps, Timer},
     retirements::Tidings,
@@ -52,7 +52,7 @@ const AUTHORITY_CHECK: Duration = Duration::from_secs(1);
 /// The threads that write a replica's files.
 pub(super) struct Disks {
     pub log: log::Writer,
-    pub note: Note,
+    pub note: Note<2>,
     pub shelf: Shelf,
 }
 
@@ -195,7 +195,8 @@ impl Driver {
             Input::Stored(ticket) => {
                 self.registry.stored(ticket?);
                 // † Only the note shows the next start that its folder is an old copy.
-                self.disks.note.write(self.registry.reached());
+                let rank = self.registry.reached();
+                self.disks.note.write([rank.term, rank.index]);
                 self.health.log_writes.inc();
             }
             Input::Authority {

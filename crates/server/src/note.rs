@@ -1,4 +1,4 @@
-//! A replica's note of how far its log has got. It lies outside the data directory, so a start on an old copy shows.
+//! A server's note of how far its log has got. It lies outside the data directory, so a start on an old copy shows.
 //!
 //! The note follows the log's syncs, and so is never ahead of a disk that keeps what it has synced. It guards against
 //! mistakes, since a hostile host can set both back.
@@ -17,49 +17,75 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kedge_core::ids::ClusterId;
+use kedge_core::ids::{ClusterId, NodeId};
 use kedge_folder::Folder;
-use kedge_registry::Rank;
 use parking_lot::Mutex;
 
 /// A busy log is synced thousands of times a second, and those syncs share a write of the note.
 const WRITE_PAUSE: Duration = Duration::from_millis(10);
 const SYNC_PERIOD: Duration = Duration::from_secs(1);
-/// Two numbers of 20 digits, each with a separator. The size is fixed, so a write needs no new room and is one sector's.
-const RANK_BYTES: usize = 42;
+/// Twenty digits and a separator. The size is fixed, so a write needs no new room and is one sector's.
+const NUMBER_BYTES: usize = 21;
 /// The lowest of them counts, so that damage to one can't put the note ahead of a sound log.
 const COPIES: usize = 2;
 
-/// Written by threads of its own, since a replica must go on while that folder hangs.
-pub(super) struct Note {
-    place: Arc<Place>,
+/// Numbers that say how far a log has got, the weightiest first.
+type Rank<const N: usize> = [u64; N];
+
+/// Written by threads of its own, since a server must go on while that folder hangs.
+pub(crate) struct Note<const N: usize> {
+    place: Arc<Place<N>>,
     wake: SyncSender<()>,
 }
 
-struct Place {
+struct Place<const N: usize> {
     folder: PathBuf,
     data: PathBuf,
-    name: String,
-    /// Starts the file. It names the cluster, since a folder may be used again for another.
-    heading: String,
-    newest: Mutex<Rank>,
+    kind: Kind,
+    newest: Mutex<Rank<N>>,
     is_kept: AtomicBool,
 }
 
-impl Note {
+pub(crate) struct Kind {
+    name: String,
+    /// Starts the file. It names the cluster, since a folder may be used again for another.
+    heading: String,
+    /// What follows if it can't be written.
+    otherwise: &'static str,
+}
+
+impl Kind {
+    pub(crate) fn of_replica(cluster: &ClusterId, slot: u8) -> Self {
+        Self {
+            name: format!("reached-{slot}"),
+            heading: format!("The term and index that the log of cluster {cluster} has reached:\n"),
+            otherwise: "its disk counts as empty at a cold start",
+        }
+    }
+
+    pub(crate) fn of_node(cluster: &ClusterId, node: &NodeId) -> Self {
+        Self {
+            name: format!("reached-node-{node:.8}"),
+            heading: format!(
+                "The term, version and epoch that node {node} of cluster {cluster} has stored:\n"
+            ),
+            otherwise: "a missing volume would pass for an emptied disk",
+        }
+    }
+}
+
+impl<const N: usize> Note<N> {
     /// Also returns the noted rank, or `None` if no note can be kept there. A missing or damaged note has the lowest.
-    pub(super) fn start(
+    pub(crate) fn start(
         folder: &Path,
         data: &Path,
-        cluster: &ClusterId,
-        slot: u8,
-    ) -> io::Result<(Self, Option<Rank>)> {
+        kind: Kind,
+    ) -> io::Result<(Self, Option<Rank<N>>)> {
         let place = Arc::new(Place {
             folder: folder.into(),
             data: data.into(),
-            name: format!("reached-{slot}"),
-            heading: format!("The term and index that the log of cluster {cluster} has reached:\n"),
-            newest: Mutex::default(),
+            kind,
+            newest: Mutex::new([0; N]),
             is_kept: AtomicBool::new(true),
         });
         let noted = place.read().and_then(|it| place.write(it).map(|()| it));
@@ -72,22 +98,22 @@ impl Note {
         Ok((Self { place, wake }, noted))
     }
 
-    pub(super) fn write(&self, rank: Rank) {
+    pub(crate) fn write(&self, rank: Rank<N>) {
         *self.place.newest.lock() = rank;
         let _ = self.wake.try_send(());
     }
 
     /// Whether the last write worked.
-    pub(super) fn is_kept(&self) -> bool {
+    pub(crate) fn is_kept(&self) -> bool {
         self.place.is_kept.load(Relaxed)
     }
 }
 
-impl Place {
+impl<const N: usize> Place<N> {
     /// By its name each time, since a deployment may replace the folder.
     fn open(&self) -> io::Result<File> {
         let folder = Folder::open(&self.folder)?;
-        match folder.marked_file(&self.name, self.heading.as_bytes())? {
+        match folder.marked_file(&self.kind.name, self.kind.heading.as_bytes())? {
             Some(file) => Ok(file),
             None if self
                 .folder
@@ -96,27 +122,27 @@ impl Place {
             {
                 Err(io::Error::other("it lies within `data`"))
             }
-            None => folder.create(&self.name),
+            None => folder.create(&self.kind.name),
         }
     }
 
-    fn read(&self) -> io::Result<Rank> {
+    fn read(&self) -> io::Result<Rank<N>> {
         let mut bytes = Vec::new();
-        (self.open()?.take((COPIES * RANK_BYTES) as u64)).read_to_end(&mut bytes)?;
+        (self.open()?.take((COPIES * N * NUMBER_BYTES) as u64)).read_to_end(&mut bytes)?;
         let parse = |copy| {
-            let (term, index) = str::from_utf8(copy).ok()?.trim().split_once(' ')?;
-            let (term, index) = (term.parse().ok()?, index.parse().ok()?);
-            Some(Rank { term, index })
+            let numbers = str::from_utf8(copy).ok()?.trim().split(' ');
+            let numbers = numbers.map(|it| it.parse().ok());
+            Rank::try_from(numbers.collect::<Option<Vec<u64>>>()?).ok()
         };
         // Earlier releases end the line after one copy, and leave the other as it was.
         let line = bytes.split(|it| *it == b'\n').next().unwrap_or_default();
-        let ranks = line.chunks(RANK_BYTES).filter_map(parse);
-        Ok(ranks.min().unwrap_or_default())
+        let ranks = line.chunks(N * NUMBER_BYTES).filter_map(parse);
+        Ok(ranks.min().unwrap_or([0; N]))
     }
 
-    fn write(&self, Rank { term, index }: Rank) -> io::Result<()> {
-        let rank = format!("{term:020} {index:020}");
-        let text = format!("{}{rank} {rank}\n", self.heading);
+    fn write(&self, rank: Rank<N>) -> io::Result<()> {
+        let rank = rank.map(|it| format!("{it:020}")).join(" ");
+        let text = format!("{}{rank} {rank}\n", self.kind.heading);
         self.open()?.write_all_at(text.as_bytes(), 0)
     }
 
@@ -135,17 +161,18 @@ impl Place {
             && let Err(error) = &outcome
         {
             tracing::warn!(
-                "cannot note its log's rank in {}, so its disk counts as empty at a cold start: {error}. \
+                "cannot note its log's rank in {}, so {}: {error}. \
                  Set `note_folder` to a writable folder outside `data`",
-                self.folder.display()
+                self.folder.display(),
+                self.kind.otherwise
             );
         }
         outcome.ok()
     }
 }
 
-fn keep_syncing(place: &Weak<Place>) {
-    while let Some(path) = place.upgrade().map(|it| it.folder.join(&it.name)) {
+fn keep_syncing<const N: usize>(place: &Weak<Place<N>>) {
+    while let Some(path) = place.upgrade().map(|it| it.folder.join(&it.kind.name)) {
         // A disk that fails shows in the writes.
         let _ = kedge_folder::open_file(&path).and_then(|it| it.sync_data());
         thread::sleep(SYNC_PERIOD);
@@ -156,16 +183,14 @@ fn keep_syncing(place: &Weak<Place>) {
 mod tests {
     use super::*;
 
-    const RANK: Rank = Rank {
-        term: u64::MAX,
-        index: 7,
-    };
+    const RANK: Rank<2> = [u64::MAX, 7];
 
     #[test]
     fn no_wrong_bit_puts_a_note_ahead_and_an_earlier_releases_word_counts() {
         let (own, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let (note, _) = Note::start(own.path(), data.path(), &ClusterId([1; _]), 0).unwrap();
-        let (rank, path) = (Rank { term: 4, index: 20 }, own.path().join("reached-0"));
+        let kind = Kind::of_replica(&ClusterId([1; _]), 0);
+        let (note, _) = Note::start(own.path(), data.path(), kind).unwrap();
+        let (rank, path) = ([4, 20], own.path().join("reached-0"));
         note.place.write(rank).unwrap();
         let sound = std::fs::read(&path).unwrap();
         for bit in 0..8 * sound.len() {
@@ -175,10 +200,10 @@ mod tests {
             assert!(note.place.read().unwrap() <= rank, "bit {bit}");
         }
         std::fs::write(&path, sound).unwrap();
-        let by_0_5 = format!("{}{:020} {:020}\n", note.place.heading, 4, 21);
+        let by_0_5 = format!("{}{:020} {:020}\n", note.place.kind.heading, 4, 21);
         let file = File::options().write(true).open(&path).unwrap();
         file.write_all_at(by_0_5.as_bytes(), 0).unwrap();
-        assert_eq!(note.place.read().unwrap(), Rank { term: 4, index: 21 });
+        assert_eq!(note.place.read().unwrap(), [4, 21]);
     }
 
     #[test]
@@ -188,13 +213,13 @@ mod tests {
         std::fs::create_dir(&data).unwrap();
         std::os::unix::fs::symlink(&data, own.path().join("link")).unwrap();
         let start = |folder: &str, cluster, slot| {
-            let cluster = ClusterId([cluster; _]);
-            Note::start(&own.path().join(folder), &data, &cluster, slot).unwrap()
+            let kind = Kind::of_replica(&ClusterId([cluster; _]), slot);
+            Note::start(&own.path().join(folder), &data, kind).unwrap()
         };
         start("", 1, 0).0.place.write(RANK).unwrap();
-        assert_eq!(start("", 1, 1).1, Some(Rank::default()));
+        assert_eq!(start("", 1, 1).1, Some([0; 2]));
         assert_eq!([(); 2].map(|()| start("", 1, 0).1), [Some(RANK); 2]);
-        assert_eq!(start("", 2, 0).1, Some(Rank::default()));
+        assert_eq!(start("", 2, 0).1, Some([0; 2]));
         for folder in ["data", "link", "missing"] {
             let (note, noted) = start(folder, 1, 0);
             assert_eq!((note.is_kept(), noted), (false, None), "{folder}");
