@@ -83,6 +83,13 @@ impl Rosters {
         add_new(&mut self.ordered, other.ordered);
     }
 
+    /// The members of the views that `source` has not been through.
+    pub(crate) fn members_after(&self, source: &View) -> impl Iterator<Item = NodeId> {
+        let later = self.seen.iter().filter(|it| !it.is_behind(source));
+        let slots = later.flat_map(|it| &it.slots);
+        (slots.filter(|it| it.state == SlotState::Member && !it.leaving)).map(|it| it.node)
+    }
+
     /// Some `unheard` nodes that could have acknowledged writes without any other, after `source`.
     /// `view` is that one, with whatever a recovery has added to it.
     pub(crate) fn could_go_on_alone(

@@ -18,6 +18,8 @@ const LONGEST_STEP: u64 = 1 << 20;
 /// Writes wait for each claim, and one witness can call for another.
 const CLAIM_EVERY: Duration = Duration::from_secs(1);
 
+const BEING_ASKED: &str = "the witnesses are being asked";
+
 /// What the witnesses say to a recovery.
 #[derive(Default)]
 pub(super) struct Word<'a> {
@@ -35,7 +37,10 @@ pub(super) fn review(cx: &mut Context, rng: &mut impl CryptoRng) -> Option<Comma
     }
     let claim = it.open_claim(state);
     let tried = claim.unwrap_or(own);
-    let step = if claim.is_some() && it.records.admit(state, tried) {
+    let step = if state.has_new_witnesses() {
+        // Only the recovery's end gives the log a claim from those.
+        state.witnessed.has_claim.then_some(WitnessStep::Yield)
+    } else if claim.is_some() && it.records.admit(state, tried) {
         Some(WitnessStep::Admit(tried))
     } else if state.witnessed.has_claim && it.records.disprove(state, cx.trust) {
         // † It would go on serving reads without those.
@@ -78,9 +83,11 @@ pub(super) fn claim_ahead(cx: &mut Context, rng: &mut impl CryptoRng) {
 }
 
 fn claim_above(cx: &mut Context, tried: Claim, rng: &mut impl CryptoRng) {
+    // † A recovery may have lost the log's last claim, and old disks must not outrank the next witnesses' notes.
+    let least = tried.number.max(cx.state().witnesses().edition.claim);
     let above = highest_claim(cx)
         .map_or(0, |it| it.number)
-        .clamp(tried.number, tried.number + LONGEST_STEP);
+        .clamp(least, least + LONGEST_STEP);
     let (number, lot) = (above + 1, Nonce::random(rng));
     cx.witnessing.claim = Some((Claim { number, lot }, cx.now));
     cx.witnessing.ask_now();
@@ -95,6 +102,10 @@ fn highest_claim(cx: &Context) -> Option<Claim> {
 /// † No recovery ends before most witnesses have answered.
 pub(super) fn word<'a>(cx: &'a Context) -> Result<Word<'a>, String> {
     let (state, records) = (cx.state(), &cx.witnessing.records);
+    // † Former witnesses may have admitted the log, and been told nothing of these.
+    if state.has_new_witnesses() && state.witnessed.has_claim {
+        return Err(BEING_ASKED.into());
+    }
     if state.witnesses().is_empty() || state.witnessed.has_claim {
         return Ok(Word::default());
     }
@@ -111,7 +122,7 @@ pub(super) fn word<'a>(cx: &'a Context) -> Result<Word<'a>, String> {
             .filter(|it| !records.answers(&it.id, cx.now));
         let silent = Vec::from_iter(silent.map(|it| it.address.as_str()));
         return Err(match silent.is_empty() {
-            true => "the witnesses are being asked".into(),
+            true => BEING_ASKED.into(),
             false => format!(
                 "two witnesses must answer: start those at {}, {LOST_WITNESSES}",
                 silent.join(" and ")

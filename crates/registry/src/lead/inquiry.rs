@@ -232,6 +232,9 @@ impl Review<'_> {
             return Err(self.histories().ask_which().into());
         }
         let mut view = self.with_revocations(view, choice);
+        // † The admins may have cancelled that removal since this view, and the member gone on to store more.
+        let excused = view.slots.values_mut().filter(|it| it.accepts_loss);
+        excused.for_each(|it| Arc::make_mut(it).accepts_loss = false);
         // † Two recoveries that know nothing of each other may pick one era, but hardly these numbers too.
         if self.recovery.accept_loss {
             (Arc::make_mut(&mut view.policy).generations.edit())

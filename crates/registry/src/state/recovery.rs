@@ -146,9 +146,7 @@ impl State {
 
     /// Whether a recovery is under way that may give up no member's writes. Earlier formats can't say so.
     pub fn keeps_all(&self) -> bool {
-        self.view.format >= Format::V7
-            && !self.view.policy.excuses_absent
-            && self.recovery.as_ref().is_some_and(|it| !it.accept_loss)
+        self.view.format >= Format::V7 && self.recovery.as_ref().is_some_and(|it| !it.accept_loss)
     }
 
     /// Whether a recovery that goes on from this block can keep the carried ones after it.

@@ -95,9 +95,18 @@ impl State {
         }
     }
 
-    /// `None` unless this group has a claim.
+    /// Whether a recovery has brought witnesses that the log never named. It then lacks at least that order, and
+    /// its rank and its claim are from others, whose numbers need have nothing to do with theirs.
+    pub fn has_new_witnesses(&self) -> bool {
+        self.recovery.as_ref().is_some_and(|it| {
+            let known = &it.own_view.policy.custody.witnesses;
+            (self.witnesses().all()).any(|new| known.all().all(|it| it.id != new.id))
+        })
+    }
+
+    /// `None` unless this group has a claim from the present witnesses.
     pub fn note(&self) -> Option<Note> {
-        let it = Some(&self.witnessed).filter(|it| it.has_claim)?;
+        let it = Some(&self.witnessed).filter(|it| it.has_claim && !self.has_new_witnesses())?;
         // Nobody has yet agreed to what a recovery under way has adopted.
         let view = (self.recovery.as_ref()).map_or(&self.view, |it| &it.own_view);
         let admins = &view.policy.admins;
@@ -126,6 +135,10 @@ impl State {
 
     /// Whether the log may lack something that this note was given for.
     pub fn is_behind(&self, rank: Rank) -> bool {
+        // † However high its own rank is.
+        if self.has_new_witnesses() {
+            return rank != Rank::default();
+        }
         let own = &self.witnessed;
         // A group's own notes are ahead of its commits.
         rank > own.rank && !(own.has_claim && rank.claim == own.rank.claim)
@@ -235,9 +248,23 @@ impl State {
 
     /// † The view that a recovery goes on from may be from before they were named.
     pub fn keep_later_witnesses(&self, adopted: &mut View) {
-        if self.witnesses().edition > adopted.policy.custody.witnesses.edition {
+        if self.witnesses().edition > adopted.policy.custody.witnesses.edition
+            && !self.were_witnesses_left_by(adopted)
+        {
             Arc::make_mut(&mut adopted.policy).custody.edit().witnesses = self.witnesses().clone();
         }
+    }
+
+    /// † Whether a recovery in that view's history has gone on without the log's. Each history counts its own editions.
+    fn were_witnesses_left_by(&self, adopted: &View) -> bool {
+        self.recovery.as_ref().is_some_and(|it| {
+            let own = &it.own_view;
+            let were_just_abandoned =
+                self.witnesses().is_empty() && *self.witnesses() != own.policy.custody.witnesses;
+            adopted.format >= Format::V8
+                && (adopted.has_left(&own.mark()) || adopted.founding() > own.founding())
+                && !(self.blank || were_just_abandoned)
+        })
     }
 
     /// `claim` is one that most witnesses have stored, if this group had none.

@@ -1,3 +1,6 @@
+mod absent;
+mod claims;
+
 use kedge_core::{
     genesis::Genesis, log::Header, session::TermEnd, status::Refusal, trust::Endorsed,
     view::SecretState,

@@ -213,6 +213,13 @@ impl Witnesses {
         self.appellants.clone().into_iter().chain(earlier)
     }
 
+    /// Its own and its proof's, whether or not it has a say.
+    pub fn views_shown_by(&self, node: &NodeId) -> impl Iterator<Item = Mark> {
+        let own = self.all.get(node).and_then(|it| it.view);
+        let own = own.map(|it| self.views[&it].view.mark());
+        own.into_iter().chain(self.appellants.get(node).copied())
+    }
+
     fn views_of(&self, witnesses: &BTreeMap<NodeId, &Witness>) -> Vec<&Shown> {
         let is_backed = |it: &&Shown| it.by.iter().any(|node| witnesses.contains_key(node));
         self.views.values().filter(is_backed).collect()
