@@ -52,7 +52,7 @@ fn a_new_admin_whose_profile_knows_nothing_revokes_if_the_replicas_folders_remem
     let mut cluster = handed_over(Cluster::start());
     while_stopped(&mut cluster, |folder, old| {
         put_back(&folder.join("data"), &old.join("data"));
-        (0..3).for_each(|slot| _ = fs::remove_file(folder.join(format!("reached-{slot}"))));
+        crate::mounts::remove_note(&folder.join("data"));
     });
     revokes(&cluster, elsewhere(&cluster), "thief");
 }

@@ -56,15 +56,20 @@ pub fn snapshot(world: &World) -> Snapshot {
     }
 }
 
-/// The other nodes are off.
-pub fn go_back(world: &mut World, to: &Snapshot, nodes: std::ops::Range<usize>) {
+/// Stops every node, and gives these their old disks.
+pub fn put_back(world: &mut World, to: &Snapshot, nodes: std::ops::Range<usize>) {
     world.stop_nodes(0..world.nodes.len());
     for number in nodes {
         let node = &mut world.nodes[number];
         (node.view, node.tip) = to.nodes[number].clone();
         node.applied = node.tip.as_ref().map(Header::head);
-        world.reboot(number);
     }
+}
+
+/// The other nodes are off.
+pub fn go_back(world: &mut World, to: &Snapshot, nodes: std::ops::Range<usize>) {
+    put_back(world, to, nodes.clone());
+    nodes.for_each(|node| drop(world.reboot(node)));
     restart_from(world, to.registry.clone());
 }
 
@@ -852,14 +857,14 @@ fn a_minority_of_slow_clocks_does_not_help_a_recovery_to_set_the_time_back() {
 #[test]
 fn a_block_of_a_later_epoch_does_not_stand_in_for_its_orders() {
     let mut world = with_app(3);
-    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     world.must(Action::Revoke(instance("thief")));
     write_up_to(&mut world, 20);
+    let later = world.nodes[2].view.clone();
     world.stop_nodes(0..3);
     restart_from(&mut world, vec![Vec::new(); 5]);
-    for node in 0..2 {
+    for node in 0..3 {
         world.nodes[node].view.clone_from(&old.nodes[node].0);
         world.nodes[node].is_up = true;
     }
@@ -867,6 +872,7 @@ fn a_block_of_a_later_epoch_does_not_stand_in_for_its_orders() {
     await_done(&mut world, &order);
     assert!(admits(&world, "thief"));
 
+    world.nodes[2].view = later;
     world.reboot(2);
     world.until(5000, |it| !it.status().objectors.is_empty());
     let order = world.recovery(|it| it.accept_loss = true);

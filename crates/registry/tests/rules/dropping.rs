@@ -299,7 +299,6 @@ fn a_recovery_says_to_start_only_the_nodes_that_do_not_answer() {
 }
 
 fn recovery_waits_for_the_first_three(mut world: World) {
-    world.excuse_the_absent();
     world.run(1000);
     kill(&mut world, 0..9);
     restart_from(&mut world, vec![Vec::new(); 5]);
@@ -307,6 +306,8 @@ fn recovery_waits_for_the_first_three(mut world: World) {
     let order = world.recovery(|it| it.accept_empty = true);
     stays_pending(&mut world, &order, "3 other nodes could have gone on");
     (0..2).for_each(|node| drop(world.reboot(node)));
+    stays_pending(&mut world, &order, "members that have not answered");
+    world.reboot(2);
     await_done(&mut world, &order);
 }
 

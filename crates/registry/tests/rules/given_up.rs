@@ -233,6 +233,7 @@ fn an_admin_set_that_was_repeated_after_the_loss_recovers_by_the_nodes_word() {
     let order = world.recovery(|_| {});
     stays_pending(&mut world, &order, "newer admins");
     sign_as(&mut world, repeated);
+    world.reboot(2);
     let order = world.recovery(|_| {});
     await_done(&mut world, &order);
     assert_eq!(world.view().policy.admins, admins);
@@ -256,8 +257,7 @@ fn former_admins_get_no_node_in_by_revoking_and_restoring_it_on_old_disks() {
 
     sign_as(&mut world, heirs);
     (0..3).for_each(|node| drop(world.reboot(node)));
-    let order = world.recovery(|_| {});
-    await_done(&mut world, &order);
+    accept_loss(&mut world);
     world.reboot(3);
     write_up_to(&mut world, 5);
     world.run(5000);

@@ -381,13 +381,21 @@ fn a_write_that_was_only_read_outlasts_a_power_loss_in_which_the_registry_goes_b
     assert!(played > 0, "every write was answered before it was read");
 }
 
+/// The standing excuse covers a member that is off, since nothing shows that the registry has gone back.
+fn recover_under_the_excuse(stage: &mut Stage) -> Checked {
+    let status = stage.follow_status(PATIENCE)?.expect("it serves");
+    stage.recover(stage.office.present, Default::default(), &status);
+    let after = stage.follow_status(PATIENCE)?.expect("it recovers");
+    assert!(after.view.era > status.view.era);
+    Ok(())
+}
+
 /// The third node alone has the last writes, and is off during a plain recovery.
 fn recover_without_the_only_witness(stage: &mut Stage) -> Checked {
-    stage.strike_as(0, "eee bbo");
+    stage.strike_as(0, "bbb bbo");
     stage.office.incident = Default::default();
     stage.are_writing = false;
-    assert!(stage.follow_status(PATIENCE)?.is_some());
-    Ok(())
+    recover_under_the_excuse(stage)
 }
 
 #[test]
@@ -409,7 +417,8 @@ fn a_node_that_only_lags_follows_a_recovery_that_it_missed() -> Checked {
     ends_on(excused, ANY, 1, 3, |stage| {
         stage.strike_as(0, "... ..o");
         stage.pass(2 * SECOND)?;
-        stage.strike_as(0, "eee rro");
+        stage.strike_as(0, "rrr rro");
+        recover_under_the_excuse(stage)?;
         stage.goes_on()
     })
 }
