@@ -160,7 +160,7 @@ def test_refused_logins_show_until_a_keeper_fetches_the_new_key(issuer, apps, tm
         publish = ["publish", issuer.name, "--url"]
         url = f"http://127.0.0.1:{web.server_port}"
         (tmp_path / "folder").mkdir()
-        (tmp_path / "long").write_bytes(bytes(100_000))
+        (tmp_path / "long").write_bytes(bytes(1_100_000))
         for path, why in {"gone": "404", "folder": "301", "long": "too long"}.items():
             code, said = issuer.run(*publish, f"{url}/{path}", profile=keeper)
             assert code == 1 and why in said
@@ -174,6 +174,40 @@ def test_refused_logins_show_until_a_keeper_fetches_the_new_key(issuer, apps, tm
             issuer.rotate()
             wait_until(lambda: issuer.may(shop, "api", "get", "a"))
         web.shutdown()
+
+
+def test_a_keeper_takes_a_key_set_as_web_servers_give_it(issuer, apps, tmp_path):
+    shop, keeper = apps[0], tmp_path / "keeper.toml"
+    issuer.must("app", "issue", shop, "--instance=keeper", f"--out={keeper}")
+    issuer.trust("{app}/*", more=[f"--keeper=kedge://{shop}/keeper/read"])
+    old = (tmp_path / "keys.json").read_text()
+    issuer.rotate()
+    [key] = json.loads((tmp_path / "keys.json").read_text())["keys"]
+    keys = [key | {"x5c": ["A" * 200_000]}, key | {"kid": "blank", "use": ""}]
+    answer = ["\ufeff" + json.dumps({"keys": keys}), 0]
+
+    class Site(SimpleHTTPRequestHandler):
+        def do_GET(self):
+            asked = self.headers.get("User-Agent", ""), self.headers["Cache-Control"]
+            is_known = asked[0].startswith("kedge/") and asked[1] == "no-cache"
+            self.send_response(200 if is_known else 403)
+            self.send_header("Age", answer[1])
+            self.end_headers()
+            self.wfile.write(answer[0].encode())
+
+    with HTTPServer(("127.0.0.1", 0), Site) as web:
+        Thread(target=web.serve_forever, daemon=True).start()
+        url = f"--url=http://127.0.0.1:{web.server_port}"
+        publish = partial(issuer.run, "publish", issuer.name, url, profile=keeper)
+        code, said = publish()
+        assert code == 0 and 'key "blank"' in said, said
+        answer[:] = old, 3600
+        assert "this copy is old" in publish()[1]
+        answer[:] = json.dumps({"keys": [key | {"kid": "k" * 100_000}]}), 0
+        code, said = publish()
+        assert code == 1 and "KiB" in said, said
+        web.shutdown()
+    assert issuer.may(shop, "api", "get", "a")
 
 
 def test_a_keeper_follows_a_real_api_servers_keys(kubernetes, issuer, apps, tmp_path):
@@ -271,6 +305,19 @@ def test_a_list_matches_by_any_element_and_a_revocation_of_one_stops_its_logins(
     issuer.must("app", "revoke", shop, f"--instance=oidc://{issuer.name}/ops/ann")
     assert "has been revoked" in app_of(issuer, groups, "ann", f"--app={bill}")
     assert app_of(issuer, groups, "bob", f"--app={shop}") == shop
+
+
+def test_a_revoked_person_loses_what_they_have_through_a_thousand_groups(issuer, apps):
+    issuer.trust(f"*/*,app={apps[0]}")
+    profile = issuer.profile([f"g{it}" for it in range(1024)], "ann")
+    assert issuer.run("get", "a", profile=profile)[0] == 3
+    issuer.must("login", "--out=ann.pem", profile=profile)
+    settings = profile.read_text().split("[login]")[0]
+    profile.write_text('credential = "ann.pem"\n' + settings)
+    read = partial(issuer.run, "get", "a", profile=profile)
+    assert read()[0] == 3
+    issuer.must("app", "revoke", apps[0], f"--instance=oidc://{issuer.name}/g1023/ann")
+    wait_until(lambda: "has been revoked" in read()[1])
 
 
 def test_an_engineer_gets_one_role_until_the_duty_ends(tmp_path):

@@ -152,6 +152,16 @@ def test_a_plan_names_what_a_list_gains_and_loses_within_one_app():
     assert counts["logins with a list"] == 2 and not counts["orders refused"]
 
 
+def test_a_plan_names_the_mapping_that_gives_a_list_a_second_app():
+    lists = [("job,app=demo",), ("job,app=demo", "web,app=other"), ("job,app=demo",)]
+    steps = [
+        AddCa("ci", ("key1",), tuple(f"oidc://ci/{it}" for it in mappings))
+        for mappings in lists
+    ]
+    counts = counts_of([[*steps, Clients("revoke", "instance", ("ci-key1-job",))]])
+    assert counts["rights lost by a plan"] and not counts["orders refused"]
+
+
 def test_a_limited_duty_certifies_only_its_role_and_brings_no_client_back():
     steps = [
         ReplaceRoot(),

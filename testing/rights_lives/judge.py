@@ -6,13 +6,14 @@ from collections import Counter
 from dataclasses import dataclass, replace
 
 from .model import Credential, Model, Token
-from .rights import LOG_IN, Verdict, chosen, has_several_apps, verdicts
+from .rights import LOG_IN, Verdict, chosen, grounds_of_apps, has_several_apps, verdicts
 from .trying import Connection, Trier
 
 # The manual's time for a change of rights to take effect.
 GRACE = 10
 # A busy node may turn a good client away for longer than that.
 LEAST_TRIES = 20
+GIVES_AN_APP = re.compile("create app|restore app|let role")
 
 
 class Differs(Exception):
@@ -40,7 +41,8 @@ class Judge:
             counts,
         )
         self.seen: dict[Credential, Verdict] = {}
-        self.had_several_apps: set[Token] = set()
+        # Whether each list gave several apps, and the grounds of its elements.
+        self.lists: dict[Token, tuple[bool, list[str]]] = {}
         self.first_apps: dict[Connection, str | None] = {}
 
     def try_all(self, plans: list[Plan]) -> None:
@@ -50,8 +52,9 @@ class Judge:
             self.counts[
                 "tries of revoked credentials" if now.bars else "other tries"
             ] += 1
-            for plan in [] if self.spans_apps(who) else plans:
-                self.check_plan(plan, who, before or now, now)
+            before, after = self.with_its_list(who, before or now, now)
+            for plan in plans:
+                self.check_plan(plan, who, before, after)
             if isinstance(who, Token) and LOG_IN in now.rights:
                 made = replace(chosen(self.model, who), root=self.model.newest_root)
                 if made not in self.world.files:
@@ -63,15 +66,25 @@ class Judge:
             if isinstance(who, Token) and who.root is None:
                 self.try_vaults_login(name, who, now)
 
-    def spans_apps(self, who: Credential) -> bool:
-        """Before or after this step. No plan knows which elements come together in a list."""
+    def with_its_list(
+        self, who: Credential, before: Verdict, now: Verdict
+    ) -> tuple[Verdict, Verdict]:
+        """A login that names no app also rests on its list giving no second one."""
         if not isinstance(who, Token) or who.root is not None:
-            return False
-        had = who in self.had_several_apps
-        self.had_several_apps.discard(who)
-        if has := has_several_apps(self.model, who):
-            self.had_several_apps.add(who)
-        return had or has
+            return before, now
+        has, grounds = (
+            has_several_apps(self.model, who),
+            grounds_of_apps(self.model, who),
+        )
+        had, earlier = self.lists.get(who, (has, grounds))
+        self.lists[who] = has, grounds
+        changed = [*{*grounds} ^ {*earlier}]
+
+        def widened(it: Verdict) -> Verdict:
+            rights = {right: own + changed for right, own in it.rights.items()}
+            return replace(it, rights=rights)
+
+        return (widened(before), widened(now)) if had != has else (before, now)
 
     def try_vaults_login(self, name: str, who: Token, now: Verdict) -> None:
         """It must pass just when Kedge's own does. Its token becomes a credential too."""
@@ -149,6 +162,9 @@ class Judge:
         lines = plan.takes_away + [
             it for it in plan.effects if it.startswith(("retire", "cut off"))
         ]
+        # No plan knows that a new app or role is a second one for some list.
+        if LOG_IN in before.rights:
+            lines += [it for it in plan.effects if GIVES_AN_APP.search(it)]
         lost = before.rights.keys() - now.rights.keys()
         return [it for it in lost if not self.names(lines, before.rights[it])]
 

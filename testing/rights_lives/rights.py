@@ -84,6 +84,19 @@ def has_several_apps(model: Model, who: Token) -> bool:
     )
 
 
+def grounds_of_apps(model: Model, who: Token) -> list[str]:
+    """By which each element of its list gives an app."""
+    grounds = []
+    for it in filter(None, (mapped(model, one) for one in who.as_each())):
+        if model.apps.get(it.app or "") == "live":
+            verbs = "create app", "create apps", "restore app"
+            grounds += [model.listings[who.issuer].mappings[it.place]]
+            grounds += [f"{verb} {it.app}" for verb in verbs]
+        if (role := it.access.partition("role=")[2]) and gives_any(model, it):
+            grounds += [f"let role {role} of app {it.app}", f"role {role}'s right"]
+    return grounds
+
+
 def chosen(model: Model, who: Token) -> Token:
     """With the element of its list that a login gives it."""
 
@@ -153,14 +166,19 @@ def of_foreign(model: Model, who: Foreign) -> Iterator[Verdict]:
 
 
 def of_token(model: Model, who: Token) -> Iterator[Verdict]:
-    names = who.as_each() if who.root is None else [who]
+    names = who.as_each()
     own, bars = model.listings[who.issuer], bars_of(model, *map(client_of, names))
     for name, claims in ISSUERS.items():
         other = model.listings.get(name)
         shared = bars_of(model, *((None, it.uri_at(name)) for it in names))
         if not other or other is own or not shared:
             continue
-        if who.root is not None and not {*claims} <= {*ISSUERS[who.issuer]}:
+        is_by_own_claims = {*claims} <= {*ISSUERS[who.issuer]} and bars_of(
+            model, (None, who.uri_at(name))
+        )
+        if who.root is not None and not is_by_own_claims:
+            # A list's certificate has its names under those listings that there were at its login.
+            yield from [Verdict(bars=shared)] * bool(who.others)
             continue
         if (own.is_separate or other.is_separate) and not (
             other.is_revoked or own.has_had & other.has_had

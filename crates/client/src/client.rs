@@ -224,6 +224,12 @@ impl Client {
         self.session.unsaved.lock().clone()
     }
 
+    /// The one that it uses now. After a renewal, its profile's file may have an older one.
+    #[doc(hidden)]
+    pub async fn credential(&self) -> Result<Credential, Error> {
+        self.session.credential().await
+    }
+
     /// When its certificate ends, in Unix time, if it has one.
     pub fn expires_ms(&self) -> Option<u64> {
         self.session.expires_ms()

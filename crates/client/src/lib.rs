@@ -55,7 +55,7 @@ pub use kedge_core::{
     write::{Action, Condition, Part, Versions, Write},
 };
 pub use kedge_files as files;
-pub use notary::{Issued, Login, Notary};
+pub use notary::{Dates, Issued, Login, Notary};
 pub use profile::{Profile, ProfileError};
 pub use term::Term;
 pub use tls::{Credential, CredentialError, Trust};

@@ -41,6 +41,7 @@ pub(crate) struct Session {
     tried: Notify,
     /// A request was forbidden, perhaps for its certificate's sake.
     doubted: Notify,
+    credential: Mutex<Option<Credential>>,
     expires_ms: AtomicU64,
     nears_end_ms: AtomicU64,
     /// For a client that logs in, when its certificate ends, in milliseconds of [`uptime`]. Otherwise 0.
@@ -123,7 +124,17 @@ impl Session {
         Some(self.expires_ms.load(Relaxed)).filter(|it| *it > 0)
     }
 
+    /// The newest, once a login or a renewal that is due has ended.
+    pub async fn credential(&self) -> Result<Credential, Error> {
+        // Under the lock, so that the first login ends this wait even if it comes just now.
+        (self.credential.lock().is_none()).then(|| self.awaits_login.store(true, Relaxed));
+        self.logged_in().await?;
+        let credential = self.credential.lock().clone();
+        credential.ok_or_else(|| Error::new(Code::Unavailable, "it has not logged in"))
+    }
+
     pub fn note(&self, credential: &Credential) {
+        *self.credential.lock() = Some(credential.clone());
         let term = credential.term();
         (self.nears_end_ms).store(term.map_or(0, |it| it.nears_end_ms()), Relaxed);
         (self.expires_ms).store(term.map_or(0, |it| it.ends_ms), Relaxed);

@@ -40,6 +40,9 @@ pub struct Bearer {
     /// In cluster time.
     pub issued_s: u64,
     pub ends_s: u64,
+    /// As in a certificate's [`Chain`](crate::policy::Chain).
+    #[serde(with = "crate::format::since_8")]
+    pub aliases: Vec<ClientId>,
 }
 
 impl Statement for Bearer {
@@ -108,6 +111,7 @@ impl Bearer {
             caller.ok_or_else(|| invalid_token("no mapping gives it its app any more"))?;
         (caller.expires_ms, caller.secret) = (self.ends_s.saturating_mul(1000), self.secret);
         (caller.chain.anchor, caller.chain.root) = (Some(self.anchor), Some(self.root));
+        caller.chain.aliases.clone_from(&self.aliases);
         Ok(caller)
     }
 

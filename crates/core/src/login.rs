@@ -171,8 +171,11 @@ pub enum Wish {
     Publish {
         ca: CaName,
         file: String,
-        /// By the keeper's clock, so that an older file can't replace a newer one.
+        /// When the file was last known to be the present one, so that an older file can't replace a newer one.
         as_of_ms: u64,
+        /// When it last changed, if its source says. A copy that is behind can't always tell that it is.
+        #[serde(with = "crate::format::since_8")]
+        changed_ms: u64,
     },
 }
 
@@ -192,6 +195,8 @@ pub struct Publication {
     pub ca: Hash,
     pub anchors: Anchors,
     pub as_of_ms: u64,
+    #[serde(with = "crate::format::since_8")]
+    pub changed_ms: u64,
 }
 
 /// The key of one petition and its ruling.

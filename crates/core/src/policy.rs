@@ -1,9 +1,11 @@
 //! The admins' rules: who administers, which code runs, and which clients may ask.
 
 mod apps;
+mod bond;
 mod clients;
 mod endings;
 mod identity;
+mod keepers;
 mod later;
 mod mappings;
 mod moment;
@@ -24,6 +26,7 @@ use std::{
 };
 
 pub use apps::{Apps, Share};
+pub use bond::Bond;
 pub use clients::{ClientId, Expiry, RevokedClients, Scope};
 pub use identity::{Chain, ClientUri};
 pub use mappings::{Mappings, UriMapping};

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use kedge_core::{
     ids::{AppName, Hash, PublicKey},
     login::{NAMED_APP_OID, RENEWABLE},
@@ -17,6 +18,8 @@ use x509_parser::{oid_registry::Oid, parse_x509_certificate, time::ASN1Time, x50
 
 use crate::checked::Remembering;
 
+/// X.520's attribute for a description. It holds a login's [aliases](kedge_core::policy::Chain::aliases).
+pub const ALIASES_OID: [u64; 4] = [2, 5, 4, 13];
 /// Cluster time trails by a second or so, and a certificate may be used as soon as it is issued.
 const EARLY_USE_MS: u64 = 60_000;
 /// Each order of the certificates that share a name is a path to try, on a thread that serves others.
@@ -104,10 +107,22 @@ pub fn certifier_in(subject: &X509Name<'_>) -> Option<PublicKey> {
     (subject.iter_locality()).find_map(|it| it.as_str().ok()?.parse().ok())
 }
 
-fn named_app_in(subject: &X509Name<'_>) -> Option<AppName> {
-    let is_it = |oid: &Oid<'_>| oid.iter().is_some_and(|it| it.eq(NAMED_APP_OID));
+fn text_in<'a>(subject: &'a X509Name<'_>, oid: [u64; 4]) -> Option<&'a str> {
+    let is_it = |it: &Oid<'_>| it.iter().is_some_and(|it| it.eq(oid));
     let attribute = subject.iter_attributes().find(|it| is_it(it.attr_type()))?;
-    attribute.as_str().ok()?.parse().ok()
+    attribute.as_str().ok()
+}
+
+pub fn aliases_as_text(aliases: &[ClientId]) -> String {
+    BASE64_STANDARD.encode(Vec::from_iter(aliases.iter().flat_map(|it| it.0)))
+}
+
+/// Other CAs put anything there.
+fn aliases_in(subject: &X509Name<'_>) -> Option<Vec<ClientId>> {
+    let bytes = BASE64_STANDARD
+        .decode(text_in(subject, ALIASES_OID)?)
+        .ok()?;
+    Some(bytes.as_chunks().0.iter().map(|it| ClientId(*it)).collect())
 }
 
 /// A listed CA with its hash, and one certificate from which its chains start, with that anchor's id.
@@ -220,6 +235,9 @@ pub fn identify(
             .collect();
         caller.chain.serial = Some(ClientId::of(&ClientId::serial_name(leaf.serial())));
         caller.chain.certifier = terms.certifier;
+        if ca.tokens().is_some() {
+            caller.chain.aliases.clone_from(&terms.aliases);
+        }
         // A bundle's root goes by its key, under whichever name it vouched.
         let is_bundled = ca.named.is_some() && ca.tokens().is_none();
         let key = is_bundled.then(|| ClientId::of_ca(root)).flatten();
@@ -273,6 +291,7 @@ struct Terms {
     max_intermediates: usize,
     grounds: Option<Grounds>,
     named_app: Option<AppName>,
+    aliases: Vec<ClientId>,
     certifier: Option<PublicKey>,
 }
 
@@ -289,7 +308,8 @@ impl Terms {
             issuer: certificate.issuer().as_raw().into(),
             grounds: Grounds::of_subject(certificate.subject()),
             certifier: certifier_in(certificate.subject()),
-            named_app: named_app_in(certificate.subject()),
+            named_app: text_in(certificate.subject(), NAMED_APP_OID).and_then(|it| it.parse().ok()),
+            aliases: aliases_in(certificate.subject()).unwrap_or_default(),
             starts_ms: ms(certificate.validity().not_before),
             ends_ms: ms(certificate.validity().not_after),
             may_sign: usage.as_ref().is_none_or(|it| it.value.digital_signature()),

@@ -1,5 +1,6 @@
 //! Clients that log in with a token or renew themselves, and CAs whose keys change.
 
+mod keepers;
 mod revivals;
 
 use std::{

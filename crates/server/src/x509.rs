@@ -13,7 +13,7 @@ use kedge_core::{
     roots::signer_uri,
     trust::RegistryRoot,
 };
-use kedge_front::identity::Grounds;
+use kedge_front::identity::{self, Grounds};
 use kedge_registry::admin::Certify;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -60,6 +60,7 @@ pub struct Online {
     pub has_leeway: bool,
     /// Its login asked for this app, so it is good for no other.
     pub is_app_named: bool,
+    pub aliases: Vec<kedge_core::policy::ClientId>,
 }
 
 /// Both in PEM.
@@ -151,6 +152,10 @@ impl Ca {
         }
         if online.is_app_named {
             (params.distinguished_name).push(DnType::from_oid(&NAMED_APP_OID), online.app.as_str());
+        }
+        if !online.aliases.is_empty() {
+            let text = identity::aliases_as_text(&online.aliases);
+            (params.distinguished_name).push(DnType::from_oid(&identity::ALIASES_OID), text);
         }
         let [organization, unit] = online.grounds.to_subject();
         params

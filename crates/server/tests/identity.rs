@@ -64,6 +64,7 @@ fn named(name: &str, anchors: Anchors) -> Named {
         twins: Default::default(),
         presumed_twins: Default::default(),
         is_separate: false,
+        bond: None,
         name: name.parse().unwrap(),
         anchors,
         as_of_ms: 0,
@@ -216,6 +217,7 @@ fn renewed_by(root: &Ca) -> Vec<u8> {
     let online = Online {
         has_leeway: false,
         is_app_named: false,
+        aliases: Vec::new(),
         app: "pay".parse().unwrap(),
         uri: "kedge://pay/api/read".into(),
         key: ClientKey::generate().unwrap().0,

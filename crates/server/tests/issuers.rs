@@ -15,11 +15,12 @@ use kedge_core::{
     login::{Envelope, Petition, Plea, Ruling, Verdict},
     mounts::Mounts,
     policy::{
-        ClientCa, ClientId, ClientUri, Expiry, Named, PolicyChange, Role, Scope, Standing, Subject,
-        Tokens, UriMapping, VaultTerms,
+        Caller, ClientCa, ClientId, ClientUri, Expiry, Named, PolicyChange, Role, Scope, Standing,
+        Subject, Tokens, UriMapping, VaultTerms,
     },
     trust::{RegistryRoot, TrustRoot},
     view::{Change, SecretState, View},
+    wire,
 };
 use kedge_front::identity::identify;
 use kedge_server::{
@@ -59,6 +60,7 @@ fn issuer(key: Value) -> Result<Named, String> {
         twins: Default::default(),
         presumed_twins: Default::default(),
         is_separate: false,
+        bond: None,
         name: "ci".parse().unwrap(),
         anchors: list(&[key])?.anchors,
         as_of_ms: 0,
@@ -166,8 +168,19 @@ impl Scene {
         }
     }
 
+    fn identify(&self, certificate: Vec<u8>) -> Caller {
+        let algorithms =
+            rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms;
+        let cas = (&*self.view.policy, self.trust.ca_for_clients());
+        identify(cas, &certificate.into(), &[], NOW_MS, algorithms.all).unwrap()
+    }
+
     /// The app that the holder of a token with this `sub` becomes.
     fn log_in(&self, sub: impl Into<Value>, app: Option<&str>) -> Result<String, Code> {
+        self.bearer(sub, app).map(|it| it.app.to_string())
+    }
+
+    fn bearer(&self, sub: impl Into<Value>, app: Option<&str>) -> Result<Caller, Code> {
         let petition = Petition::LogIn {
             issuer: "ci".parse().unwrap(),
             token: self.token(sub).into(),
@@ -178,7 +191,7 @@ impl Scene {
         };
         let bearer =
             Signers::of(&self.trust).read(token.map_err(|it| it.code)?.expose(), &self.view);
-        Ok(bearer.unwrap().caller(&self.view).unwrap().app.to_string())
+        Ok(bearer.unwrap().caller(&self.view).unwrap())
     }
 }
 
@@ -368,6 +381,18 @@ fn a_client_has_the_same_rights_in_its_app_whether_or_not_it_named_that() {
 fn a_revoked_client_does_not_come_back_by_another_element_of_a_list() {
     let mut scene = Scene::new(vec![mapping("a", "pay"), mapping("b", "pay")]);
     assert_eq!(scene.log_in(json!(["c", "b", "a"]), None), Ok("pay".into()));
+    // Its other mapped group comes after more than a certificate has room for.
+    let many = (0..1000)
+        .map(|it| it.to_string())
+        .chain(["a", "b"].map(String::from));
+    let callers = [json!(Vec::from_iter(many)), json!(["a", "c"])].map(|groups| {
+        let by_token = scene.bearer(groups.clone(), None).unwrap();
+        let by_certificate = scene.identify(scene.certificate(groups, "", ""));
+        let mut at_first_node = by_certificate.clone();
+        at_first_node.chain.forward(scene.view.format);
+        let at_sequencer = wire::decode(&wire::encode(&at_first_node)).unwrap();
+        [by_token, by_certificate, at_first_node, at_sequencer]
+    });
     let revoked = vec![ClientId::of("oidc://ci/b")];
     scene.change(PolicyChange::Clients(
         Scope::Uris,
@@ -378,6 +403,8 @@ fn a_revoked_client_does_not_come_back_by_another_element_of_a_list() {
     ));
     assert_eq!(scene.log_in(json!(["a", "b"]), None), Err(Code::Forbidden));
     assert_eq!(scene.log_in(json!(["a", "c"]), None), Ok("pay".into()));
+    let is_served = |it: Caller| scene.view.authorize(&it, NOW_MS).is_ok();
+    assert_eq!(callers.map(|it| it.map(is_served)), [[false; 4], [true; 4]]);
 }
 
 #[test]
@@ -404,12 +431,8 @@ fn no_element_of_a_list_keeps_its_holder_from_what_another_gives() {
         ));
     }
     let access = |groups: Value, role| {
-        let algorithms =
-            rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms;
-        let cas = (&*scene.view.policy, scene.trust.ca_for_clients());
-        let certificate = scene.certificate(groups, "pay", role).into();
-        let caller = identify(cas, &certificate, &[], NOW_MS, algorithms.all);
-        caller.unwrap().access().to_string()
+        let caller = scene.identify(scene.certificate(groups, "pay", role));
+        caller.access().to_string()
     };
     assert_eq!(access(json!(["a", "c", "d", "e"]), ""), "write");
     assert_eq!(access(json!(["a", "c"]), ""), "read");

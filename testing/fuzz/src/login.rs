@@ -86,6 +86,7 @@ pub fn token(input: &[u8]) {
         twins: Default::default(),
         presumed_twins: Default::default(),
         is_separate: false,
+        bond: None,
         name: "ci".parse().unwrap(),
         anchors: notary::anchors::of_issuer(KEYS).unwrap().anchors,
         as_of_ms: 0,
@@ -126,6 +127,7 @@ pub fn bearer_token(input: &[u8]) {
 /// As bytes and as text, by a key that is not the registry's.
 pub fn bearer_seeds() -> Vec<Vec<u8>> {
     let bearer = Bearer {
+        aliases: Vec::new(),
         id: [1; 8],
         series: [2; 8],
         root: 0,

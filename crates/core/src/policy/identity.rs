@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     error::{Code, Error, Reason},
-    format::{since_3, since_6},
+    format::{Format, since_3, since_6},
     ids::{AppName, Hash, PublicKey},
 };
 
@@ -50,6 +50,12 @@ pub struct Chain {
     /// The same, once the sequencer can read it.
     #[serde(with = "since_6")]
     pub forwarded_certifier: Option<PublicKey>,
+    /// The other URIs that its token's lists gave it.
+    #[serde(skip)]
+    pub aliases: Vec<ClientId>,
+    /// The same in their place, once the sequencer can read them.
+    #[serde(with = "crate::format::since_8")]
+    pub forwarded_aliases: Vec<ClientId>,
     /// The CA as it was at the handshake. While it is the same, no mapping is matched again.
     #[serde(skip)]
     admitted_by: Aside<Option<Arc<ClientCa>>>,
@@ -76,6 +82,16 @@ impl<'a> ClientUri<'a> {
         } else {
             return Ok(Self { name, secret });
         })
+    }
+}
+
+impl Chain {
+    /// Lets all that can cut it off travel with it, as far as servers of this format can read that.
+    pub fn forward(&mut self, format: Format) {
+        self.forwarded_certifier = self.certifier;
+        if format >= Format::V8 {
+            self.forwarded_aliases.append(&mut self.aliases);
+        }
     }
 }
 

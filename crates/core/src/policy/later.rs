@@ -246,6 +246,7 @@ impl Named {
             twins,
             presumed_twins,
             is_separate: _,
+            bond,
         } = self;
         let mut taken = Vec::new();
         // † A client that is revoked under one name stays out under the others.
@@ -269,6 +270,10 @@ impl Named {
             taken.push(format!("the former keeper of {name}"));
             *keeper = later.keeper.clone().filter(|it| covers(&own, it));
         }
+        if let Some(theirs) = &later.bond {
+            bond.get_or_insert_with(|| theirs.clone()).narrow_as(theirs);
+        }
+        bond.take_if(|_| keeper.is_none());
         if let Some((own, theirs)) = tokens.as_mut().zip(later.tokens.as_ref()) {
             own.lifetime_seconds = own.lifetime_seconds.min(theirs.lifetime_seconds);
         }
@@ -382,6 +387,7 @@ mod tests {
                 .map(|it| crate::ids::Hash([!*it; 32]))
                 .collect(),
             is_separate: false,
+            bond: None,
         };
         let [any, one, other] = ["oidc://ci/*", "oidc://ci/a", "oidc://ci/b"].map(Some);
         for (before, after, left) in [
@@ -423,6 +429,7 @@ mod tests {
             twins: Default::default(),
             presumed_twins: Default::default(),
             is_separate: false,
+            bond: None,
         };
         ClientCa::named(named, Vec::new())
     }

@@ -134,13 +134,18 @@ impl Mappings {
         (overlapping.map(|at| (at, &self[at]))).filter(|it| it.1.overrides(later))
     }
 
+    /// Those that could decide for some URI that matches `pattern`.
+    pub(super) fn reached_by(&self, pattern: &str) -> impl Iterator<Item = &UriMapping> {
+        let last = self.first_covering(pattern, |it| !it.is_choice);
+        let near = self.overlapping(pattern).into_iter();
+        let reached = near.take_while(move |&at| last.is_none_or(|last| at <= last));
+        reached.map(|at| &self[at])
+    }
+
     /// Those that could give a client of `gone`, which is not in this list, another app.
     pub fn heirs_of(&self, gone: &UriMapping) -> impl Iterator<Item = &UriMapping> {
-        let last = self.first_covering(&gone.pattern, |it| !it.is_choice);
-        let near = self.overlapping(&gone.pattern).into_iter();
-        let reached = near.take_while(move |&at| last.is_none_or(|last| at <= last));
         let app = |it: &UriMapping| (it.app.clone(), it.app_segment());
-        reached.map(|at| &self[at]).filter(move |it| {
+        self.reached_by(&gone.pattern).filter(move |it| {
             let spells_it = gone.app.is_some() && it.app_of(&gone.pattern) == gone.app;
             !it.is_choice && !gone.is_choice && app(it) != app(gone) && !spells_it
         })

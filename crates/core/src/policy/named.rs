@@ -11,7 +11,7 @@ use std::{
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Caller, ClientCa, ClientId, Policy, UriMapping, UriScheme};
+use super::{Bond, Caller, ClientCa, ClientId, Policy, UriMapping, UriScheme};
 use crate::{
     format::since_6,
     ids::{AppName, Hash},
@@ -25,7 +25,7 @@ pub type CaName = AppName;
 pub type Anchors = BTreeMap<ClientId, Vec<u8>>;
 
 pub const MAX_ANCHORS: usize = 32;
-const MAX_URIS_A_TOKEN: usize = 1024;
+pub(super) const MAX_URIS_A_TOKEN: usize = 1024;
 pub const MAX_ANCHOR_BYTES: usize = 48 << 10;
 /// † No claim can add a segment, and so pass for another client.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
@@ -53,6 +53,9 @@ pub struct Named {
     /// Only in an order: the admins call it another issuer than any listing with its `iss`, also one that comes meanwhile.
     #[serde(with = "crate::format::since_7")]
     pub is_separate: bool,
+    /// What else its keeper must show.
+    #[serde(with = "crate::format::since_8")]
+    pub bond: Option<Bond>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,8 +157,16 @@ impl ClientCa {
 }
 
 impl Named {
+    /// By its URI alone, as the log judges before format 8. See [`Policy::check_keeper`].
     pub fn is_kept_by(&self, caller: &Caller) -> bool {
         (self.keeper.as_ref()).is_some_and(|it| super::pattern::matches(it, &caller.uri()))
+    }
+
+    /// Whether its keys give way to those of a keeper's file with these dates.
+    pub fn is_older_than(&self, as_of_ms: u64, changed_ms: u64) -> bool {
+        let last_ms = self.bond.as_ref().map_or(0, |it| it.changed_ms);
+        // † An older set may have a key that was withdrawn since.
+        as_of_ms > self.as_of_ms && (changed_ms == 0 || changed_ms >= last_ms)
     }
 }
 
@@ -195,18 +206,23 @@ impl fmt::Display for ClientCa {
             self.uris
         )?;
         f.write_str(if self.renews() { ", with renewals" } else { "" })?;
-        let Some(Named {
+        self.named.iter().try_for_each(|it| it.fmt(f))
+    }
+}
+
+/// As it follows its CA's hash.
+impl fmt::Display for Named {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
             name,
             anchors,
             keeper,
             tokens,
             presumed_twins,
             is_separate,
+            bond,
             ..
-        }) = self.named.as_deref()
-        else {
-            return Ok(());
-        };
+        } = self;
         write!(f, ", named {name}, with the keys")?;
         (anchors.values()).try_for_each(|it| write!(f, " {:.16}", Hash::of_bytes(it)))?;
         if let Some(Tokens {
@@ -230,6 +246,7 @@ impl fmt::Display for ClientCa {
         })?;
         keeper
             .iter()
-            .try_for_each(|it| write!(f, ", whose keys {it:?} may replace"))
+            .try_for_each(|it| write!(f, ", whose keys {it:?} may replace"))?;
+        bond.iter().try_for_each(|it| write!(f, ", as {it}"))
     }
 }

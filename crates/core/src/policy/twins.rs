@@ -2,7 +2,9 @@
 //!
 //! A client's URI starts with the listing's name, but a revocation is meant for the client.
 
-use super::{Caller, ClientCa, ClientId, Named, Policy, Scope, Tokens};
+use super::{
+    Caller, ClientCa, ClientId, ClientUri, Named, Policy, Scope, Tokens, named::MAX_URIS_A_TOKEN,
+};
 use crate::{
     error::{Code, Error},
     ids::Hash,
@@ -10,6 +12,8 @@ use crate::{
 
 /// More than one list of a token can have.
 const MAX_OTHER_NAMES: usize = 8192;
+/// A certificate has more only if mappings match them. Each takes 11 bytes of it.
+const USUAL_ALIASES: usize = 64;
 
 impl Policy {
     /// † Refuses a client of CA `hash` that is revoked under another listing of its issuer.
@@ -23,13 +27,7 @@ impl Policy {
         let Some(revoked) = self.revoked_clients.get(&Scope::Uris) else {
             return Ok(());
         };
-        let mut others = Vec::new();
-        for (twin, tokens) in self.twins_of(hash) {
-            // A token that lacks one of a listing's claims has no name under it.
-            let segments_of = |claim: &str| Ok(segments_of(claim).unwrap_or_default());
-            let uris = tokens.at_most(MAX_OTHER_NAMES, &twin.name, segments_of);
-            others.extend(uris.map_err(|why| Error::new(Code::Forbidden, why))?);
-        }
+        let others = self.names_under_twins(hash, segments_of)?;
         let mut uris = own.iter().cloned().chain(others);
         match uris.find(|uri| revoked.contains(ClientId::of(uri))) {
             Some(uri) => Err(Error::new(
@@ -40,11 +38,55 @@ impl Policy {
         }
     }
 
-    /// A certificate has only the claims of its own listing.
+    /// What a certificate with one of a list's URIs must say of its token's other names. The arguments are as above.
+    pub fn aliases_of(
+        &self,
+        caller: &Caller,
+        own: &[String],
+        segments_of: impl Fn(&str) -> Result<Vec<String>, String>,
+    ) -> Result<Vec<ClientId>, Error> {
+        if own.len() <= 1 {
+            return Ok(Vec::new());
+        }
+        let others = self.names_under_twins(&caller.ca, segments_of)?;
+        let names = (own.iter().chain(&others)).filter(|it| **it != caller.instance);
+        // Only a name that a mapping matches can be revoked, but a mapping may come.
+        let (mapped, unmapped): (Vec<_>, Vec<_>) = names.partition(|name| {
+            ClientUri::parse(name).is_ok_and(|it| self.callers_with(it).next().is_some())
+        });
+        let count = mapped.len().clamp(USUAL_ALIASES, MAX_URIS_A_TOKEN);
+        let names = mapped.into_iter().chain(unmapped).take(count);
+        Ok(names.map(|it| ClientId::of(it)).collect())
+    }
+
+    fn names_under_twins(
+        &self,
+        hash: &Hash,
+        segments_of: impl Fn(&str) -> Result<Vec<String>, String>,
+    ) -> Result<Vec<String>, Error> {
+        let mut names = Vec::new();
+        for (twin, tokens) in self.twins_of(hash) {
+            // A token that lacks one of a listing's claims has no name under it.
+            let segments_of = |claim: &str| Ok(segments_of(claim).unwrap_or_default());
+            let uris = tokens.at_most(MAX_OTHER_NAMES, &twin.name, segments_of);
+            names.extend(uris.map_err(|why| Error::new(Code::Forbidden, why))?);
+        }
+        Ok(names)
+    }
+
+    /// A certificate has only the claims of its own listing, and its aliases.
     pub(super) fn check_other_names_of(&self, caller: &Caller) -> Result<(), Error> {
         let Some(tokens) = self.client_cas.get(&caller.ca).and_then(|it| it.tokens()) else {
             return Ok(());
         };
+        let mut aliases = (caller.chain.aliases.iter()).chain(&caller.chain.forwarded_aliases);
+        // † A person who is revoked in one group must not go on with a certificate from another.
+        if let Some(revoked) = self.revoked_clients.get(&Scope::Uris)
+            && aliases.any(|it| revoked.contains(*it))
+        {
+            let why = "this instance has been revoked, by another element of its token's list";
+            return Err(Error::new(Code::Forbidden, why));
+        }
         self.check_other_names(&caller.ca, &[], |claim| {
             let from_end = tokens.claims.iter().rev().position(|it| it == claim);
             let segment = from_end.and_then(|it| caller.instance.rsplit('/').nth(it));

@@ -35,6 +35,7 @@ fn issuer(key: ClientId, app: &str) -> ClientCa {
         twins: Default::default(),
         presumed_twins: Default::default(),
         is_separate: false,
+        bond: None,
     };
     let mapping = UriMapping {
         is_choice: false,
@@ -74,6 +75,7 @@ fn opened() -> Port {
 
 fn bearer(port: &Port) -> Bearer {
     Bearer {
+        aliases: Vec::new(),
         id: rand::random(),
         series: port.script.view.token_series().unwrap(),
         root: 0,

@@ -11,10 +11,12 @@ use kedge_client::{Login, files::read_text};
 use kedge_core::{
     format::Format,
     ids::{AppName, Hash},
-    policy::{Anchors, CaName, ClientCa, Named, Policy, Tokens, UriMapping, is_open, uri_prefix},
+    policy::{
+        Anchors, Bond, CaName, ClientCa, Named, Policy, Tokens, UriMapping, is_open, uri_prefix,
+    },
     view::View,
 };
-use kedge_registry::admin::{Action, Status};
+use kedge_registry::admin::{Action, Certify, Status};
 use kedge_registry::overlap::{check_revives_none, twins_of};
 use kedge_server::{
     files,
@@ -28,6 +30,7 @@ use crate::report::{Report, quoted};
 const MAX_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 /// Cluster time trails by a second or so.
 pub const MIN_LIFETIME: Duration = Duration::from_secs(5);
+const MAX_LEAD_MS: u64 = 5000;
 
 #[derive(Args)]
 pub struct AddIssuer {
@@ -229,7 +232,7 @@ pub fn read(path: &Path, parse: fn(&str) -> Result<anchors::Listing>) -> Result<
     Ok(listing.anchors)
 }
 
-/// An order for a new mapping replaces the keys too, and a keeper publishes again only when its own file changes.
+/// An order for a new mapping replaces the keys too, which would count until its keeper has put its own back.
 pub fn check_not_outdated(path: &Path, ca: &ClientCa, policy: &Policy) -> Result<()> {
     // A pipe is as new as its command.
     let file = path.metadata().ok().filter(|it| it.is_file());
@@ -308,18 +311,57 @@ pub fn named(
             twins: Default::default(),
             presumed_twins: Default::default(),
             is_separate: false,
+            bond: None,
         },
         mappings,
     ))
 }
 
 pub fn order(operator: &mut Operator, mut ca: ClientCa, status: &Status) -> Result<Report> {
-    let twins = twins_of(&status.view.policy, &ca);
+    let policy = &status.view.policy;
+    let (twins, bond) = (twins_of(policy, &ca), bond_for(operator, &ca, policy)?);
+    let mut is_overruled = false;
     if let Some(named) = &mut ca.named {
-        named.twins = twins;
+        let listed = last_listing(policy, &named.name).filter(|it| it.keeper.is_some());
+        is_overruled = bond.is_some() && listed.is_some_and(|it| it.anchors != named.anchors);
+        (named.twins, named.bond) = (twins, bond.filter(|_| status.view.format >= Format::V8));
+        // Until a date that is ahead has come, nobody could replace the keys.
+        if named.as_of_ms > status.stamp.time_ms + MAX_LEAD_MS {
+            named.as_of_ms = status.stamp.time_ms;
+        }
     }
-    check_revives_none(&status.view.policy, &ca).map_err(anyhow::Error::msg)?;
-    proposal::order_at(operator, Action::AddClientCa(ca), status)
+    check_revives_none(policy, &ca).map_err(anyhow::Error::msg)?;
+    let mut report = proposal::order_at(operator, Action::AddClientCa(ca), status)?;
+    if is_overruled {
+        report.text += "\nA running keeper puts the keys of its own source back. To overrule it, leave out --keeper.";
+    }
+    Ok(report)
+}
+
+/// Who could vouch for the keeper that this order names.
+fn bond_for(operator: &Operator, ca: &ClientCa, policy: &Policy) -> Result<Option<Bond>> {
+    let pattern = ca.named.as_ref().and_then(|it| it.keeper.as_ref());
+    let Some((pattern, mut bond)) = pattern.zip(policy.next_bond(ca)) else {
+        return Ok(None);
+    };
+    ensure!(
+        !bond.cas.is_empty(),
+        "no client could be the keeper {pattern}: no trusted CA admits it, or several do for different apps; `kedge ca list` shows their mappings"
+    );
+    if bond.awaits_keeper()
+        && let ["kedge:", "", app, instance, _] = Vec::from_iter(pattern.split('/'))[..]
+        && let Ok(app) = app.parse()
+    {
+        let log = Registry::connect(operator)?.actions(None)?;
+        let mut log = log.iter().filter(|it| it.refusal.is_none());
+        // † The admins mean the client that has this name now, and not whom its app's other certifiers give that.
+        if let Some(last) =
+            log.rfind(|it| Certify::instance_in(&it.description, &app) == Some(instance))
+        {
+            bond.settle_on(&last.signers);
+        }
+    }
+    Ok(Some(bond))
 }
 
 /// A stray space or line end would make every login fail.

@@ -7,25 +7,19 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use clap::{Args, Subcommand};
+use clap::Subcommand;
 use kedge_client::{
     Credential, Issued, Notary, Profile,
     files::{read_text, tidy_pem},
 };
-use kedge_core::{beacon::SEED_PREFIX, policy::CaName};
-use kedge_server::notary::anchors;
+use kedge_core::beacon::SEED_PREFIX;
 use kedge_server::{files, x509::certificate_pem};
 use serde_json::json;
 use zeroize::Zeroizing;
 
-use super::web::WebFile;
-use crate::{
-    exit,
-    report::{self, Report, timestamp},
-};
+use super::keeper::Publish;
+use crate::report::{self, Report, timestamp};
 
-const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
-const FETCH_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
 const SEED_PATIENCE: Duration = Duration::from_millis(400);
 /// The certificate that the last login gave, in PEM, from a program that keeps it in memory.
@@ -47,20 +41,6 @@ pub enum Command {
     Publish(Box<Publish>),
 }
 
-#[derive(Args)]
-pub struct Publish {
-    /// The CA's name
-    name: CaName,
-    /// Its PEM or SPIFFE bundle, or its JSON Web Key Set
-    #[arg(required_unless_present = "url")]
-    file: Option<PathBuf>,
-    #[command(flatten)]
-    web: WebFile,
-    /// Go on, and publish the file whenever it changes
-    #[arg(long)]
-    follow: bool,
-}
-
 impl Command {
     pub async fn run(self, profile: &Profile, json: bool) -> Result<()> {
         let mut notary = profile.notary()?;
@@ -79,14 +59,7 @@ impl Command {
                     json!({"expires": expires}),
                 )
             }
-            Self::Publish(publish) if publish.follow => {
-                return publish.follow(profile, &notary, json).await;
-            }
-            Self::Publish(publish) => {
-                publish
-                    .once(profile, &notary, &publish.read().await?)
-                    .await?
-            }
+            Self::Publish(publish) => return publish.run(profile, &notary, json).await,
         };
         report.print(json).map(drop)
     }
@@ -218,75 +191,6 @@ fn with_certificate(old: &str, certificate: &[u8]) -> Result<Zeroizing<String>> 
         *pem += &Zeroizing::new(files::pem_text(key.tag(), key.contents()));
     }
     Ok(pem)
-}
-
-impl Publish {
-    async fn read(&self) -> Result<Zeroizing<String>> {
-        match &self.file {
-            Some(file) => Ok(read_text(file)?),
-            None => Ok(self.web.fetch().await?.into()),
-        }
-    }
-
-    async fn once(&self, profile: &Profile, notary: &Notary, file: &str) -> Result<Report> {
-        let keeper = match profile.resolved_login() {
-            Some(login) => login.run(notary).await?.credential,
-            None => profile.config()?.credential,
-        };
-        let (name, changed) = (&self.name, notary.publish(&keeper, &self.name, file).await?);
-        if changed {
-            exit::note_change();
-        }
-        // A SPIFFE bundle has both, and the keeper does not know which this CA takes.
-        let listings = [anchors::of_issuer(file), anchors::of_bundle(file)];
-        let left_out = Vec::from_iter(listings.into_iter().flatten().flat_map(|it| it.left_out));
-        let mut text = match changed {
-            true => format!("Done: CA {name} has the roots or keys in that file."),
-            false => format!("Nothing changed, since CA {name} had them already."),
-        };
-        for why in &left_out {
-            text += &format!("\nNobody could log in with this, so it is left out: {why}");
-        }
-        let json = json!({"changed": changed, "left_out": left_out});
-        Ok(Report::new(text, json))
-    }
-
-    async fn follow(&self, profile: &Profile, notary: &Notary, json: bool) -> Result<()> {
-        let (mut seen, mut published) = (None, None);
-        // A running client renews the certificate in the profile's file, however seldom there is news.
-        let term = profile.config().ok().and_then(|it| it.credential.term());
-        let _renewer = (term.filter(|it| it.is_renewable))
-            .map(|_| kedge_client::Client::from_profile(profile))
-            .transpose()?;
-        loop {
-            let mut step = async || -> Result<()> {
-                let text = Some(self.read().await?);
-                // A file that is the same at two looks is not being written.
-                let is_whole = std::mem::replace(&mut seen, text) == seen || self.file.is_none();
-                if is_whole && seen != published {
-                    let text = seen.as_deref().map_or("", String::as_str);
-                    // One that fails may have applied.
-                    published = None;
-                    let report = self.once(profile, notary, text).await?;
-                    published.clone_from(&seen);
-                    report.print(json)?;
-                }
-                Ok(())
-            };
-            let failure = step().await.err();
-            if let Some(error) = &failure {
-                eprintln!(
-                    "kedge: {}; trying again",
-                    report::one_line(&format!("{error:#}"))
-                );
-            }
-            let interval = self
-                .file
-                .as_ref()
-                .map_or(FETCH_INTERVAL, |_| FOLLOW_INTERVAL);
-            tokio::time::sleep(failure.map_or(interval, |_| RETRY_PAUSE)).await;
-        }
-    }
 }
 
 fn end_of(credential: &Credential) -> String {

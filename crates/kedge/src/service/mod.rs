@@ -4,6 +4,7 @@ mod agent;
 mod credentials;
 mod exec;
 mod import;
+mod keeper;
 mod key;
 mod key_source;
 mod log;

@@ -4,7 +4,7 @@ use kedge_core::{
     format::Format,
     ids::Hash,
     login::Publication,
-    policy::{ClientCa, PolicyChange, check_anchors},
+    policy::{Bond, ClientCa, PolicyChange, check_anchors},
 };
 
 use super::{State, orders::require};
@@ -34,6 +34,11 @@ impl State {
         if self.view.format >= Format::V7 {
             self.view.policy.presume_twins(&mut ca);
         }
+        // Its proposal is from before the raise.
+        if self.view.format >= Format::V8 && ca.named.iter().any(|it| it.bond.is_none()) {
+            let bond = self.view.policy.next_bond(&ca);
+            ca.named.iter_mut().for_each(|it| it.bond = bond.clone());
+        }
         PolicyChange::AddClientCa(ca)
     }
 
@@ -56,17 +61,30 @@ impl State {
     /// The CA as it would then be, unless the publication is not to be taken.
     pub fn published(&self, publication: &Publication) -> Option<ClientCa> {
         let Publication { keeper, ca, .. } = publication;
-        let mut ca = ClientCa::clone(self.view.policy.client_cas.get(ca)?);
+        let (policy, binds) = (&self.view.policy, self.view.format >= Format::V8);
+        let listed = policy.client_cas.get(ca)?;
+        let mut ca = ClientCa::clone(listed);
         let named = ca.named.as_mut()?;
         // Replicas of release 0.5.0 apply the same log.
         let passes_at_format_5 = self.view.format < Format::V6
-            && (self.view.policy.authorize_by_own_name(keeper, self.time_ms)).is_ok();
+            && (policy.authorize_by_own_name(keeper, self.time_ms)).is_ok();
         // † Hosts can hold it back until its keeper is revoked, or its roots are withdrawn.
         let is_due = (passes_at_format_5 || self.view.authorize(keeper, self.time_ms).is_ok())
             && named.is_kept_by(keeper)
-            && publication.as_of_ms > named.as_of_ms;
-        let is_news = named.anchors != publication.anchors;
-        (named.anchors, named.as_of_ms) = (publication.anchors.clone(), publication.as_of_ms);
+            && (!binds || policy.check_keeper(listed, keeper).is_ok());
+        named.bond = binds.then(|| policy.bond_of(listed)).flatten();
+        let has_other_keys = named.anchors != publication.anchors;
+        let is_news = match has_other_keys {
+            true => named.is_older_than(publication.as_of_ms, publication.changed_ms),
+            false => named.bond.as_ref().is_some_and(Bond::awaits_keeper),
+        };
+        if let Some(bond) = &mut named.bond {
+            bond.settle_on(keeper.chain.forwarded_certifier.as_slice());
+        }
+        if has_other_keys {
+            (named.anchors, named.as_of_ms) = (publication.anchors.clone(), publication.as_of_ms);
+            (named.bond.iter_mut()).for_each(|it| it.changed_ms = publication.changed_ms);
+        }
         let is_fit = check_anchors(&named.anchors).is_ok();
         let revives_none = |ca: &ClientCa| {
             self.view.format < Format::V6
@@ -81,7 +99,12 @@ impl State {
         let Some(ca) = self.published(publication) else {
             return;
         };
-        let description = format!("keeper {:?}: trust {ca}", publication.keeper.uri());
+        let uri = publication.keeper.uri();
+        let description = match ca.named.as_ref().filter(|_| self.view.format >= Format::V8) {
+            // The mappings can take megabytes, and a keeper changes none.
+            Some(named) => format!("keeper {uri:?}: trust client CA {}{named}", publication.ca),
+            None => format!("keeper {uri:?}: trust {ca}"),
+        };
         self.note_topics(&self.topics_of_keys(&ca, true));
         self.set(self.listing(ca));
         self.close_batch();

@@ -4,7 +4,7 @@ use kedge_core::{
     branches::Cause,
     custody::CustodyChange,
     format::Format,
-    policy::PolicyChange,
+    policy::{ClientCa, Policy, PolicyChange},
     roots::RootChange,
     view::{Change, View},
 };
@@ -23,7 +23,23 @@ pub(crate) fn raising(view: &View, format: Format) -> impl Iterator<Item = Chang
     let gave_ca = (reaches_6 && roots.ca_given == 0 && roots.moved > 0)
         .then_some(CustodyChange::Roots(RootChange::GaveCa(roots.moved)));
     let gave_ca = gave_ca.map(|it| Change::Policy(PolicyChange::Custody(it)));
-    [Change::Format(format)].into_iter().chain(gave_ca)
+    // † Or each CA and certifier that comes later could vouch for a keeper that was named before.
+    let bound = Vec::from_iter((format >= Format::V8).then(|| bound_keepers(&view.policy)));
+    ([Change::Format(format)].into_iter().chain(gave_ca)).chain(bound.into_iter().flatten())
+}
+
+fn bound_keepers(policy: &Policy) -> Vec<Change> {
+    let bind = |listed: &ClientCa| {
+        let (bond, mut ca) = (policy.bond_of(listed)?, listed.clone());
+        let named = ca.named.as_mut().filter(|it| it.bond.is_none())?;
+        named.bond = Some(bond);
+        Some(Change::Policy(PolicyChange::AddClientCa(ca)))
+    };
+    policy
+        .client_cas
+        .values()
+        .filter_map(|it| bind(it))
+        .collect()
 }
 
 impl State {

@@ -21,6 +21,7 @@ mod hearing;
 mod held;
 mod held_orders;
 mod joining;
+mod keepers;
 mod keeping;
 mod losses;
 mod mappings;

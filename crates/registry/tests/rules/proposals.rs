@@ -129,6 +129,7 @@ fn a_keepers_file_counts_only_while_it_is_the_newest_and_the_keeper_is_not_revok
         twins: Default::default(),
         presumed_twins: Default::default(),
         is_separate: false,
+        bond: None,
         name,
         anchors: anchors(0),
         as_of_ms: 0,
@@ -149,6 +150,7 @@ fn a_keepers_file_counts_only_while_it_is_the_newest_and_the_keeper_is_not_revok
             ca,
             anchors,
             as_of_ms,
+            changed_ms: 0,
         }));
         world.run(500);
         world.view().policy.client_cas[&ca]
@@ -236,6 +238,7 @@ pub fn add_issuer(name: &str, key: u8) -> Action {
         twins: Default::default(),
         presumed_twins: Default::default(),
         is_separate: false,
+        bond: None,
         name: name.parse().unwrap(),
         anchors: one_key(key),
         as_of_ms: 0,
@@ -283,6 +286,7 @@ fn the_log_bars_a_keeper_under_its_issuers_other_name() {
             ca,
             anchors,
             as_of_ms,
+            changed_ms: 0,
         }));
         world.run(500);
         assert!(!world.view().policy.listings().any(|it| it.1.as_of_ms == 1));
@@ -297,6 +301,7 @@ fn a_proposed_bundle_expires_only_with_a_listing_that_has_one_of_its_roots() {
             twins: Default::default(),
             presumed_twins: Default::default(),
             is_separate: false,
+            bond: None,
             name: name.parse().unwrap(),
             anchors: [(ClientId([key; 8]), vec![key])].into(),
             as_of_ms: 0,
@@ -329,6 +334,7 @@ fn a_proposal_brings_back_no_key_that_was_listed_and_withdrawn_while_it_waited()
                     keeper,
                     anchors: one_key(to),
                     as_of_ms,
+                    changed_ms: 0,
                 };
                 world.process(0).unwrap().publish(file.into());
             } else {

@@ -117,6 +117,17 @@ pub fn of_issuer(text: &str) -> Result<Listing> {
     checked(listing)
 }
 
+/// The same roots or keys, in less room. A key set's chains can be most of it, and only SPIFFE's roots are read from theirs.
+pub fn without_chains(text: &str) -> String {
+    let Ok(mut keys) = keys(text) else {
+        return text.into();
+    };
+    for key in keys.iter_mut().filter(|it| it["use"] != "x509-svid") {
+        key.as_object_mut().map(|it| it.remove("x5c"));
+    }
+    serde_json::json!({"keys": keys}).to_string()
+}
+
 /// At least one.
 pub fn certificates(text: &str) -> Result<Vec<Vec<u8>>> {
     let text = kedge_files::tidy_pem(text);

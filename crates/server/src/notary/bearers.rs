@@ -4,6 +4,7 @@ use kedge_core::{
     bearer::{Bearer, CLOSED, TokenText},
     ended::{Ending, MAX_A_MINUTE, MAX_AN_APP_A_MINUTE},
     error::{Code, Error},
+    format::Format,
     ids::AppName,
     login::Minute,
     policy::CaName,
@@ -44,6 +45,10 @@ impl Notary {
             secret: view.secret.anchored_hash(),
             issued_s: facts.time_ms / 1000,
             ends_s: facts.time_ms / 1000 + lifetime_s,
+            aliases: match view.format >= Format::V8 {
+                true => login.caller.chain.aliases,
+                false => Vec::new(),
+            },
         };
         let minute = Minute::Certified {
             app: login.caller.app,

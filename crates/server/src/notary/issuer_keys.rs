@@ -29,8 +29,10 @@ pub(super) fn read(key: Value) -> Result<Published> {
         "it is a private key; give only the issuer's public keys"
     );
     // SPIFFE marks its keys for tokens so.
-    if (key.get("use")).is_some_and(|it| it != "sig" && it != "jwt-svid") {
-        return Ok(Published::NotForTokens);
+    match key.get("use").map(Value::as_str) {
+        None | Some(Some("sig" | "jwt-svid")) => {}
+        Some(Some("enc" | "x509-svid")) => return Ok(Published::NotForTokens),
+        Some(_) => return Ok(Published::Unusable("its `use` is not \"sig\"")),
     }
     use_old_name(&mut key);
     for name in ["n", "e", "x", "y"] {

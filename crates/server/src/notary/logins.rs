@@ -81,6 +81,8 @@ impl Login {
         // † A revoked client must not come back by another element of a list, or by claims that only another listing uses.
         (view.policy)
             .check_other_names(&hash, &uris, |claim| tokens::segments_of(&claims, claim))?;
+        let segments_of = |claim: &str| tokens::segments_of(&claims, claim);
+        caller.chain.aliases = view.policy.aliases_of(&caller, &uris, segments_of)?;
         Ok(Self {
             caller,
             uri,

@@ -6,6 +6,7 @@ pub mod anchors;
 mod bearers;
 mod facts;
 mod issuer_keys;
+mod keepers;
 mod logins;
 pub mod tokens;
 mod workers;
@@ -20,12 +21,12 @@ use kedge_core::{
     error::{Code, Error},
     format::Format,
     login::{Envelope, Minute, Petition, PetitionKey, Plea, Publication, Ruling, Verdict, Wish},
-    policy::{CaName, Caller, ClientCa, Named, bind_uri},
+    policy::{Caller, bind_uri},
     trust::{RegistryRoot, TrustRoot},
     view::View,
 };
 use kedge_front::identity::{self, Grounds};
-use kedge_registry::overlap;
+use keepers::Finding;
 use logins::Login;
 use rustls::{
     SignatureScheme,
@@ -41,8 +42,6 @@ use crate::{
 
 const MAX_CHAIN: usize = 8;
 const MAX_REASON_CHARS: usize = 400;
-/// A keeper's clock that is further ahead would bar its later files.
-const MAX_LEAD_MS: u64 = 300_000;
 
 pub struct Notary {
     keyring: Arc<Keyring>,
@@ -184,8 +183,15 @@ impl Notary {
                 let caller = self.holder(&chain, scheme.into(), &signed, &signature, facts)?;
                 match wish {
                     Wish::Renew => (renewal(&caller, &chain[0], facts.view)?, caller),
-                    Wish::Publish { ca, file, as_of_ms } => {
-                        let (verdict, outcome) = publish(caller, &ca, &file, as_of_ms, facts)?;
+                    Wish::Publish {
+                        ca,
+                        file,
+                        as_of_ms,
+                        changed_ms,
+                    } => {
+                        let dates = (as_of_ms, changed_ms);
+                        let finding = keepers::judge(caller, &ca, &file, dates, facts)?;
+                        let (verdict, outcome) = rule_on_keys(finding, facts);
                         return Ok((verdict, outcome, None));
                     }
                 }
@@ -257,6 +263,7 @@ fn log_in(login: Login, key: &[u8], view: &View) -> Result<(Online, Caller), Err
         lifetime: login.lifetime,
         has_leeway: false,
         is_app_named: login.is_app_named,
+        aliases: login.caller.chain.aliases.clone(),
     };
     Ok((online, login.caller))
 }
@@ -292,59 +299,21 @@ fn renewal(caller: &Caller, certificate: &[u8], view: &View) -> Result<Online, E
         lifetime: old.grant.lifetime,
         has_leeway: true,
         is_app_named: false,
+        aliases: Vec::new(),
     })
 }
 
-fn publish(
-    keeper: Caller,
-    name: &CaName,
-    file: &str,
-    as_of_ms: u64,
-    facts: Facts<'_>,
-) -> Result<(Verdict, Outcome), Error> {
-    let Facts { view, time_ms, .. } = facts;
-    let found =
-        (view.policy.ca_named(name)).and_then(|(hash, ca)| Some((hash, ca.named.as_ref()?)));
-    let (ca, named) = found.filter(|it| it.1.is_kept_by(&keeper)).ok_or_else(|| {
-        forbid(format!(
-            "no trusted CA named {name} has {} as its --keeper",
-            keeper.uri()
-        ))
-    })?;
-    let anchors = match named.tokens {
-        Some(_) => anchors::of_issuer(file),
-        None => anchors::of_bundle(file),
-    };
-    let listed = anchors.map_err(|why| invalid(format!("cannot use this file: {why:#}")))?;
-    let anchors = listed.anchors;
-    if anchors == named.anchors {
+fn rule_on_keys(finding: Finding, facts: Facts<'_>) -> (Verdict, Outcome) {
+    let (verdict, publication) = match finding {
         // † Until they know of it, a rollback could bring back a key that it has withdrawn.
-        return Ok(match facts.awaits_witnesses {
-            true => (Verdict::Taken, Outcome::Asked),
-            false => (Verdict::Listed, Outcome::Asked),
-        });
-    }
-    if as_of_ms <= named.as_of_ms || as_of_ms > time_ms + MAX_LEAD_MS {
-        return Err(invalid(
-            "a later file has been taken, or this machine's clock is wrong",
-        ));
-    }
-    let mut published = ClientCa::clone(&view.policy.client_cas[&ca]);
-    published.named = Some(Box::new(Named {
-        anchors: anchors.clone(),
-        ..Named::clone(named)
-    }));
-    overlap::check_revives_none(&view.policy, &published).map_err(invalid)?;
-    let publication = Publication {
-        keeper,
-        ca,
-        anchors,
-        as_of_ms,
+        Finding::Listed(publication) => match facts.awaits_witnesses {
+            true => (Verdict::Taken, publication),
+            false => (Verdict::Listed, publication),
+        },
+        Finding::New(publication) => (Verdict::Taken, Some(publication)),
     };
-    Ok((
-        Verdict::Taken,
-        Outcome::Errand(Errand::Publish(publication.into())),
-    ))
+    let errand = publication.map(Errand::Publish);
+    (verdict, errand.map_or(Outcome::Asked, Outcome::Errand))
 }
 
 fn minute_of(refusal: &Error) -> Option<Minute> {

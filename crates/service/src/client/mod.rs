@@ -112,9 +112,9 @@ impl Client {
     pub fn new(lane: Arc<Lane>, mut caller: Caller, format: Format) -> Option<Arc<Self>> {
         let view = view_for(&lane.service.gate, &caller);
         let was_barred = view.is_err();
-        // This node may not hear of that key's dismissal.
-        if matches!(view, Ok(Some(_))) {
-            caller.chain.forwarded_certifier = caller.chain.certifier;
+        // This node may not hear of its certifier's dismissal, or of a revocation.
+        if let Ok(Some(view)) = &view {
+            caller.chain.forward(view.format);
         }
         let app = lane.app((!was_barred).then_some(&caller.app));
         let Some(place) = app.account.connections.hold(1) else {

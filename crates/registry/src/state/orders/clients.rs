@@ -5,7 +5,8 @@ use kedge_core::{
     format::Format,
     ids::Hash,
     policy::{
-        ClientCa, ClientId, Mappings, Moment, Named, PolicyChange, Standing, Subject, UriScheme,
+        ClientCa, ClientId, Mappings, Moment, Named, PolicyChange, Standing, Subject, UriMapping,
+        UriScheme,
     },
 };
 
@@ -242,8 +243,30 @@ fn losses<'a>(now: &'a ClientCa, new: &'a ClientCa) -> impl Iterator<Item = Stri
     let former = keeper(now).filter(|_| keeper(now) != keeper(new));
     lost.extend(former.map(|it| format!("the keeper {it}")));
     lost.extend((now.renews() && !new.renews()).then(|| "every renewed certificate".into()));
-    let of_lists = |(old, new)| lost_mappings(old, new).chain(moved_clients(old, new));
+    // Kubernetes has no lists among its own claims.
+    let mut claims = new.tokens().into_iter().flat_map(|it| &it.claims);
+    let may_have_lists = claims.any(|it| !it.starts_with("/kubernetes.io/"));
+    let of_lists = move |(old, new)| {
+        let logins = may_have_lists.then(|| ambiguous_logins(old, new));
+        (lost_mappings(old, new).chain(moved_clients(old, new))).chain(logins.into_iter().flatten())
+    };
     lists.into_iter().flat_map(of_lists).chain(lost)
+}
+
+/// A token whose list gives several apps must name one. Nothing says which elements come together.
+fn ambiguous_logins<'a>(old: &'a Mappings, new: &'a Mappings) -> impl Iterator<Item = String> {
+    let plain = || new.iter().filter(|it| !it.is_choice);
+    let first_app = plain().next().and_then(|it| it.app.as_ref());
+    let has_several = plain().any(|it| it.app.is_none() || it.app.as_ref() != first_app);
+    let gives_anew = move |it: &&UriMapping| {
+        let was = old.first_match(&it.pattern);
+        has_several
+            && was.is_none_or(|was| was.app != it.app || was.role != it.role)
+            && !old.contains(it)
+    };
+    (plain().filter(gives_anew)).map(|it| {
+        format!("the logins that name no app, if their token has a list that matches both {it} and another app's mapping")
+    })
 }
 
 /// The clients of a mapping that is gone go by the next match, which may be another app's.
@@ -274,7 +297,6 @@ fn lost_mappings<'a>(old: &'a Mappings, new: &'a Mappings) -> impl Iterator<Item
 
 #[cfg(test)]
 mod tests {
-    use kedge_core::policy::UriMapping;
     use proptest::{collection::vec, prelude::*, sample::select};
 
     use super::*;

@@ -1,0 +1,75 @@
+//! A replica's ruling on a keeper's file. The log judges it again, since hosts can hold it back.
+
+use kedge_core::{
+    error::{Code, Error},
+    format::Format,
+    login::Publication,
+    policy::{CaName, Caller, ClientCa, Named},
+};
+use kedge_registry::overlap;
+
+use super::{Facts, anchors};
+
+/// A keeper's clock that is further ahead would bar its later files.
+const MAX_LEAD_MS: u64 = 300_000;
+
+pub(super) enum Finding {
+    /// With a publication if the log has yet to learn who certified the keeper.
+    Listed(Option<Box<Publication>>),
+    New(Box<Publication>),
+}
+
+/// The dates are as in [`Wish::Publish`](kedge_core::login::Wish::Publish).
+pub(super) fn judge(
+    mut keeper: Caller,
+    name: &CaName,
+    file: &str,
+    (as_of_ms, changed_ms): (u64, u64),
+    facts: Facts<'_>,
+) -> Result<Finding, Error> {
+    let Facts { view, time_ms, .. } = facts;
+    let forbid = |why: String| Error::new(Code::Forbidden, why);
+    let invalid = |why: &str| Error::new(Code::Invalid, why);
+    let found = view.policy.ca_named(name);
+    let (ca, listed, named) = (found.and_then(|it| Some((it.0, it.1, it.1.named.as_ref()?))))
+        .ok_or_else(|| forbid(format!("no trusted CA named {name} has a --keeper")))?;
+    (view.policy.check_keeper(listed, &keeper))
+        .map_err(|why| forbid(format!("CA {name} takes no keys from this client: {why}")))?;
+    let anchors = match named.tokens {
+        Some(_) => anchors::of_issuer(file),
+        None => anchors::of_bundle(file),
+    };
+    let anchors = anchors.map_err(|why| invalid(&format!("cannot use this file: {why:#}")))?;
+    let (anchors, binds) = (anchors.anchors, view.format >= Format::V8);
+    keeper.chain.forward(view.format);
+    let changed_ms = if binds { changed_ms.min(as_of_ms) } else { 0 };
+    let publication = Publication {
+        keeper,
+        ca,
+        anchors: anchors.clone(),
+        as_of_ms,
+        changed_ms,
+    };
+    if anchors == named.anchors {
+        let bond = binds.then(|| view.policy.bond_of(listed)).flatten();
+        let settles = bond.is_some_and(|it| it.awaits_keeper());
+        return Ok(Finding::Listed(settles.then(|| publication.into())));
+    }
+    if as_of_ms > time_ms + MAX_LEAD_MS {
+        return Err(invalid(
+            "this machine's clock is wrong, or the cluster's time",
+        ));
+    }
+    if !named.is_older_than(as_of_ms, changed_ms) {
+        return Err(invalid(
+            "a later file has been taken: this copy is old, or a clock is wrong. If it is right, `touch` it at its source",
+        ));
+    }
+    let mut published = ClientCa::clone(listed);
+    published.named = Some(Box::new(Named {
+        anchors,
+        ..Named::clone(named)
+    }));
+    overlap::check_revives_none(&view.policy, &published).map_err(|it| invalid(&it))?;
+    Ok(Finding::New(publication.into()))
+}
