@@ -509,7 +509,8 @@ fn a_policy_file_names_a_mapping_that_is_dead_or_that_shadows_another() {
     plan("oidc://ci/team/api/*,app=demo").fails(1, "no client could match");
     let losses = |first| plan(first).json()["takes_away"].as_array().unwrap().len();
     assert_eq!(losses("oidc://ci/*/7,app=demo"), 1);
-    assert_eq!(losses("oidc://ci/*/7,app=other,write"), 1);
+    // Also the logins whose list it would give a second app.
+    assert_eq!(losses("oidc://ci/*/7,app=other,write"), 2);
     assert_eq!(losses("oidc://ci/*/7,app=demo,write"), 0);
     assert_eq!(losses("oidc://ci/web/*,app=demo"), 0);
 }
