@@ -30,6 +30,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [`status` advised away the last whole disks](../bugs/status-advised-away-the-last-whole-disks.md) | 0.8.0 | current |
 | [Replicas that were declared dead run on with most members](../bugs/replicas-that-were-declared-dead-run-on.md) | 0.8.0 | current |
 | [Old disks had other members, and another minimum](../bugs/old-disks-had-other-members.md) | 0.8.0 | current |
+| [Late news spoilt a plain recovery](../bugs/late-news-spoilt-a-plain-recovery.md) | 0.8.0 | current |
 | [An old claim outranked new witnesses](../bugs/an-old-claim-outranked-new-witnesses.md) | 0.8.0 | current |
 | [An excuse came back with a view](../bugs/an-excuse-came-back-with-a-view.md) | 0.8.0 | current |
 | [An error passed for the witnesses' word](../bugs/an-error-passed-for-the-witnesses-word.md) | 0.8.0 | current |

@@ -89,7 +89,7 @@ pub(crate) struct Knowledge {
     pub time: Reckoning,
 }
 
-/// What a node knew when a round started. The answer cannot be behind any of it.
+/// What a node knew at some moment. The answer to a later round cannot be behind it, and no view may have dropped it.
 pub(crate) struct Known {
     pub memory: Stamp,
     /// Its newest view's.
@@ -329,7 +329,7 @@ impl Knowledge {
         !self.is_rolled_back()
     }
 
-    /// † Whether the view descends from all that was known. Higher numbers don't show that.
+    /// † Whether the view descends from all that is `known` by now. Higher numbers don't show that.
     pub fn check_descent(&mut self, view: &View, known: &Known) -> bool {
         if let Some(seen) = self.marks(known).find(|seen| view.has_dropped(seen)) {
             self.object_to(view, seen, Vec::new());
@@ -472,7 +472,10 @@ impl Knowledge {
 
     /// Within an era, no process takes a lower epoch or term.
     pub fn can_count_on(&mut self, stamp: &Stamp) -> bool {
-        self.is_astray = self.abandoned.contains(&self.stamp.epoch) && stamp.is_behind(&self.stamp);
+        let own = self.newest_view().map(|it| &it.view);
+        let own = own.filter(|it| self.abandoned.contains(&it.epoch));
+        self.is_astray = own.is_some_and(|it| stamp.epoch < it.branches.since_epoch())
+            || (self.abandoned.contains(&self.stamp.epoch) && stamp.is_behind(&self.stamp));
         !self.is_astray
     }
 

@@ -138,8 +138,7 @@ impl Node {
                 // † It has had no round, so it may be from a registry that was rolled back.
                 let is_behind = stamp.head.height < self.knowledge.stamp.head.height;
                 // † Its numbers say nothing of another branch's, until a view has shown how the two relate.
-                let is_of_this_branch = stamp.epoch >= self.cx.view.branches.since_epoch()
-                    && are_near(stamp.epoch, self.cx.view.epoch);
+                let is_of_this_branch = self.is_of_this_branch(&stamp);
                 if !is_of_this_branch || (is_behind && stamp.term > self.knowledge.stamp.term) {
                     self.rounds.want();
                 } else if self.knowledge.first_height.is_some() && !self.knowledge.is_rolled_back()
@@ -159,6 +158,11 @@ impl Node {
                 }
             }
         }
+    }
+
+    fn is_of_this_branch(&self, stamp: &Stamp) -> bool {
+        let view = &self.cx.view;
+        stamp.epoch >= view.branches.since_epoch() && are_near(stamp.epoch, view.epoch)
     }
 
     /// † Without a slot it gets no confirm, so it leaves the check to the registry. Whatever keeps it out may be
@@ -228,7 +232,10 @@ impl Node {
             }
             return;
         }
-        let is_stale = self.cx.view.epoch < stamp.epoch || self.cx.view.era != stamp.era;
+        // † The node may have taken another branch's view since the round began, and these numbers say nothing of that.
+        let is_stale = !self.is_of_this_branch(&stamp)
+            || self.cx.view.epoch < stamp.epoch
+            || self.cx.view.era != stamp.era;
         if !self.follow_keys(&round.known, stamp.stored, !is_stale) {
             return self.role.step_down();
         }
@@ -273,7 +280,7 @@ impl Node {
         self.unpark();
     }
 
-    /// Takes the view that comes with a confirm, unless the registry has forgotten what was known.
+    /// Takes the view that comes with a confirm, unless the registry has forgotten what was `known` when its round began.
     fn believes(&mut self, stamp: &Stamp, update: Option<ViewUpdate>, known: &Known) -> bool {
         self.knowledge.on_offered(update.as_ref());
         (self.knowledge).reconsider(stamp, update.as_ref(), &self.cx.view);
@@ -283,7 +290,9 @@ impl Node {
         if !self.knowledge.check(stamp, known) || !self.knowledge.can_count_on(stamp) {
             return false;
         }
-        if let Some(view) = update.and_then(|it| self.knowledge.next_view(it, known, &self.cx)) {
+        // † An answer may be older than what came during its round, but its history must not have parted from that.
+        let present = &self.known();
+        if let Some(view) = update.and_then(|it| self.knowledge.next_view(it, present, &self.cx)) {
             // † An earlier release may run that cluster, and could not read what this node would write.
             if view.format < Format::OLDEST && view.secret.is_anchored() {
                 let why = "this release does not serve the cluster's format: run the cluster's own, or migrate it";
@@ -293,7 +302,7 @@ impl Node {
             self.on_view(view);
         }
         let view = &self.cx.view;
-        self.knowledge.check_descent(view, known)
+        self.knowledge.check_descent(view, present)
             && (view.epoch < stamp.epoch || self.knowledge.check_keys(view, known))
     }
 

@@ -1,5 +1,7 @@
 //! A registry that has started cold, from its last disks or from older ones.
 
+mod late_news;
+
 use std::sync::atomic::Ordering::Relaxed;
 
 use kedge_core::{
