@@ -49,6 +49,7 @@ def test_known_issues_and_their_tests_match():
     patterns += [f"testing/*/{it}/**/*.rs" for it in ("src", "tests")]
     source = "".join(file.read_text() for it in patterns for file in ROOT.glob(it))
     tests = re.findall(r"(?:fn |def test_)known_issue_(\w+)", source)
+    tests += [it.stem for it in ROOT.glob("testing/cases/tests/cases/*.py")]
     without_a_row = [it for it in tests if not it.startswith(tuple(named))]
     without_a_test = [it for it in named if not any(t.startswith(it) for t in tests)]
     assert tests and (without_a_row, without_a_test) == ([], [])
