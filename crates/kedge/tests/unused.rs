@@ -55,9 +55,13 @@ fn a_secret_is_unused_unless_someone_got_its_value_and_a_doubtful_trail_says_so(
         unused(&old.to_string().replace('T', " "), then),
         json!([0, []])
     );
+    assert_eq!(
+        unused(&old.to_string().replace('Z', "+02:00"), "30d"),
+        json!([0, [["idle", "2019-12-31T22:00:00Z"]]])
+    );
     assert_eq!(unused("", "2100-01-01T00:00:00Z")[0], 1);
     for doubt in [
-        &old.to_string().replace('Z', "+02:00"),
+        &old.to_string().replace('Z', " CET"),
         r#"{"event": "gap"}"#,
         concat!(
             r#"{"event": "silent", "node": "a", "time": "2099-01-01T00:00:00Z"}"#,
