@@ -26,11 +26,13 @@ A gap's entry, a node's new boot and the start of a recovery all end a term in t
 The end of a term that had a sequencer is *unsure*. A leader that has applied it proposes `SettleEnds`, which a leader without a quorum never gets to do. Nothing waits for that entry, except a client's revocation that relies on the end.
 A cold start names the first unsure term in its branch, and the members take up that term's stored blocks. So does a recovery.
 
-**Two terms on one head.** An unsure end is usually true, and then the next term may have an acknowledged write on the same head. Tails are compared by version, so the old sequencer's longer one would win.
+**Two terms on one head.** An unsure end is usually true, and then the next term may have an acknowledged write on the same head. Tails are compared by version. If neither term has anchored a write, chance decides which has the higher, so the void one could win.
 So a member with a later term's block on the head says so. The leader then begins one more branch, in which the earlier terms are void, and calls the roll again.
 I first meant to rank tails by term. But a tail's copies have the branch's term, so a partial copy would hide where it came from.
 
 **My wrong guess.** I took a block of the next term for proof that its grant had been committed. The scene still failed: the new group committed the false grant, and told the nodes of it before its branch began. The "sequencer" made an empty block, which voided the acknowledged write. A group now gives no notice until its branch has begun.
+
+**A recovery's end** that was never committed needed no change. In the scene for it, the members come back with only a stored write, and no write is lost.
 
 ## What it costs
 One more commit for each change of sequencer, beside the writes. A write without an answer can apply at a cold start that follows a failover within that commit, as it always could in the last term.

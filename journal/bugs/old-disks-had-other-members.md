@@ -26,6 +26,8 @@ The short cut asked whether those that had not run on could have stored a write 
 
 The registry keeps that list, in `state/past.rs`. Sort those that have not run on by their minimums: the k-th must have one of at least 2k. Then in no earlier view were they a majority of the fewest to which it could shrink. So that view's first block needed a node that has run on, whatever the admins signed.
 
+My first version asked whether the view in hand descends from the adopted one. But an adoption leaps the epoch, so after a first one any forgotten view passed. It now asks the view from before the recovery.
+
 ## What it costs
 Without witnesses or the standing excuse, a restart of the replicas now waits for a member that is off in these cases too:
 
@@ -45,6 +47,6 @@ The others then see what they would if the replicas had restarted beside one dea
 ## Two dead members of seven
 They still stop a cluster whose replicas restart, at the default minimum. No rule at the restart can serve that and be safe. In a second run the five are cut off, the admins `node remove` four of them, the two store a write and stop, and the replicas go back. The five see the same.
 Demanding more of that removal is not enough either: the two may be two of three founders, whose old disks need nobody else but an accepted loss.
-What does serve is a minimum of 4 or more from the first start, or witnesses.
+What does serve is a minimum of 4 or more from the first start, or witnesses. `status` now says beforehand when a restart of the replicas would wait.
 
 **Tests.** `roll::past` in the registry's rules, and `so_they_do_under_a_higher_minimum` and `so_they_do_if_only_one_of_those_is_still_a_member` in the simulator.

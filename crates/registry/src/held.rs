@@ -75,6 +75,7 @@ pub trait Held {
             stamp: self.stamp(status.replica),
             blocked: Some(HELD.into()),
             called: None,
+            restart_would_wait: false,
             view,
             ..status
         }

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use kedge_consensus::{ProcessStatus, Role};
 use kedge_core::{
+    format::Format,
     ids::IncarnationId,
     view::{Slot, SlotState},
 };
@@ -53,6 +54,8 @@ impl Registry {
             replicas: self.replicas(),
             blocked: self.blocked().filter(|_| !confirmed),
             called: None,
+            restart_would_wait: state.view.format >= Format::V8
+                && self.census.would_hold_up_a_restart(state, self.now()),
             nodes: (state.view.slots.values())
                 .map(|slot| self.node(slot))
                 .collect(),

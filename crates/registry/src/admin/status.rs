@@ -86,6 +86,9 @@ pub struct Status {
     /// See [`Self::awaited`], which also works below format 8.
     #[serde(with = "kedge_core::format::since_8")]
     pub(crate) called: Option<Vec<NodeId>>,
+    /// Whether a cold start would wait for members that are silent now, although the rest ran on.
+    #[serde(with = "kedge_core::format::since_8")]
+    pub restart_would_wait: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

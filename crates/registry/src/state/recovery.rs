@@ -244,7 +244,7 @@ impl State {
             return;
         };
         let is_own_view = adoption.source.epoch == recovery.own_view.epoch;
-        let is_known = !self.blank && self.view.has_been_through(adoption.source.epoch);
+        let source_epoch = adoption.source.epoch;
         recovery.adopted = Some(adoption.source);
         let mut view = adoption.view;
         let own_view = recovery.own_view.clone();
@@ -257,7 +257,9 @@ impl State {
             .into_iter()
             .for_each(|change| view.apply(Change::Policy(change)));
         // † That view may have come through others, with members and a minimum that this state never saw.
-        if !is_known {
+        let is_known =
+            own_view.has_been_through(source_epoch) || self.has_words_through(source_epoch);
+        if self.blank || !is_known {
             self.lose_the_past();
         }
         view.era = view.era.max(self.view.era);

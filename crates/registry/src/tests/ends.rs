@@ -1,9 +1,11 @@
 //! Logs whose last entries a leader without a quorum has written. Term 1 has a sequencer.
 
-use kedge_core::branches::Cause;
+use std::time::Duration;
+
+use kedge_core::{branches::Cause, session::Links};
 
 use super::*;
-use crate::state::Leap;
+use crate::{census::Census, state::Leap};
 
 fn leap(group: u64) -> Leap {
     Leap::new(group, 0, &mut ChaCha20Rng::seed_from_u64(group))
@@ -88,6 +90,32 @@ fn a_later_terms_block_voids_them_for_the_rest_of_the_probation() {
     apply(&mut state, Command::VoidTerms(2, leap(1)));
     assert_eq!(state.view.epoch, epoch);
     assert_eq!(open_after_a_cold_start(state), 2);
+}
+
+#[test]
+fn no_tail_leads_until_then() {
+    for later_term in [None, Some(2)] {
+        let (mut state, mut census, now) = (serving(), Census::default(), Duration::ZERO);
+        end_the_term(&mut state, Some(process(1)));
+        apply(&mut state, Command::Branch(leap(1), Cause::ColdStart));
+        census.follow(&state.view, now);
+        for seat in 0..5 {
+            let links = Links {
+                id: 0,
+                epoch: state.view.epoch,
+                answered: Default::default(),
+                is_unchecked: false,
+                was_paused: true,
+                tail_version: Some(9 - u64::from(seat)),
+                remembered: None,
+                later_term: later_term.filter(|_| seat == 1),
+            };
+            census.record_links(&process(seat), links, now);
+        }
+        census.review_roll(&state, now);
+        let lets_lead = census.tails(&state, now).lets_lead(&NodeId([0; 16]));
+        assert_eq!(lets_lead, later_term.is_none());
+    }
 }
 
 /// Replicas of release 0.7.0 apply the same log.

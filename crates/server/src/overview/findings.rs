@@ -33,6 +33,7 @@ pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
         let stop = stop.or_else(|| super::roll::of_awaited(status));
         let stop = stop.or_else(|| super::roll::of_one_region(status));
         findings.extend(stop.or_else(|| of_majority(status, nodes)));
+        findings.extend(super::roll::of_a_restart(status));
         findings.extend(super::roll::of_excuse(status));
         findings.extend(super::witnesses::of_silent(status));
         findings.extend(status.removal.iter().map(|it| removal(it, status)));

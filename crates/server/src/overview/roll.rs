@@ -86,6 +86,18 @@ pub(super) fn way_past_a_removal(status: &Status) -> &'static str {
     }
 }
 
+/// Only a note, since the silent members have their own finding.
+pub(super) fn of_a_restart(status: &Status) -> Option<Finding> {
+    let is_waiting = status.blocked.is_some() || status.recovery.is_some();
+    (status.restart_would_wait && !is_waiting).then(|| {
+        finding(
+            Health::Safe,
+            "if most replicas restarted now, nothing would be served until the silent members answered",
+            "before you restart replicas, start those members, or remove the ones that are gone for good; witnesses end such waits",
+        )
+    })
+}
+
 /// Only a note.
 pub(super) fn of_excuse(status: &Status) -> Option<Finding> {
     (Guarantee::of(status) == Guarantee::RunningNodes).then(|| {

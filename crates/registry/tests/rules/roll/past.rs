@@ -101,3 +101,39 @@ fn after_a_recovery_nobody_is_spared_if_the_registry_had_forgotten_a_view() {
         );
     }
 }
+
+/// The first adoption leaps past the epochs that the registry has forgotten.
+#[test]
+fn nor_if_that_view_is_the_second_that_it_adopts() {
+    let mut world = World::serving(5);
+    let old = disks(&world);
+    world.stop_nodes(0..4);
+    set_minimum(&mut world, 1);
+    set_minimum(&mut world, 3);
+    world.stop_nodes([4]);
+    restart_from(&mut world, old);
+    let order = world.recovery(|_| {});
+    world.submit(&order, 3);
+    (0..4).for_each(|node| drop(world.reboot(node)));
+    stays_pending(&mut world, &order, "have not answered");
+    world.reboot(4);
+    await_done(&mut world, &order);
+    world.await_anchors(5000);
+    world.run(1000);
+    assert_eq!(awaited_without(&mut world, &[4]), 1);
+}
+
+#[test]
+fn a_status_says_beforehand_whether_a_restart_would_wait() {
+    for (off, is_excused) in [(7..7, false), (6..7, false), (5..7, false), (5..7, true)] {
+        let mut world = World::serving(7);
+        if is_excused {
+            world.excuse_the_absent();
+        }
+        world.stop_nodes(off.clone());
+        world.run(5000);
+        let would_wait = world.ask_status().restart_would_wait;
+        assert_eq!(would_wait, off.len() == 2 && !is_excused);
+        assert_eq!(awaited_without(&mut world, &[]) > 0, would_wait);
+    }
+}

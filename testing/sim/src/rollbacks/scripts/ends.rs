@@ -2,16 +2,36 @@
 
 use std::time::Duration;
 
+use kedge_registry::admin::{Recover, Status};
+
 use super::{LARGE, cluster, sever};
 use crate::{
     clients::{Kind, PROBE_CLIENT, Served},
     oracle::forks::name_of,
-    rollbacks::stage::{SECOND, Stage},
+    rollbacks::{
+        hosts::Lot,
+        stage::{SECOND, Stage},
+    },
     violation::Checked,
-    world::{Event, Input, MachineId, World},
+    world::{DISK_DELAY, Event, Input, MachineId, World},
 };
 
 const INSTANT: Duration = Duration::from_micros(20);
+
+fn status(world: &World) -> Status {
+    let leader = world.processes[world.leader().unwrap()].registry();
+    leader.unwrap().status()
+}
+
+#[track_caller]
+fn run_until(world: &mut World, holds: impl Fn(&World) -> bool) -> Checked {
+    let deadline = world.now + 3 * SECOND;
+    while !holds(world) {
+        assert!(world.now < deadline, "the scene does not come about");
+        world.run_for(INSTANT)?;
+    }
+    Ok(())
+}
 
 impl Stage {
     /// Too large for the registry to carry.
@@ -26,11 +46,13 @@ impl Stage {
         matches!(answer, Some(Served::Written(_)))
     }
 
-    /// The sequencer has moved to where it stays.
+    /// The sequencer has moved to where it stays, and has made no write in its term.
     fn at_rest(seed: u64) -> Checked<(Self, MachineId)> {
         let mut stage = cluster(3, seed)?;
         stage.are_writing = false;
-        stage.pass(12 * SECOND)?;
+        stage.strike_as(0, "... rrr");
+        stage.goes_on()?;
+        stage.pass(9 * SECOND)?;
         let first = stage.world.processes[stage.world.sequencer().unwrap()].machine;
         Ok((stage, first))
     }
@@ -51,9 +73,7 @@ fn end_a_term_without_a_quorum(seed: u64, sequencers_lot: char) -> Checked<bool>
     let leader = world.processes[leading].machine;
     let others = Vec::from_iter(world.nodes().filter(|it| *it != first));
     let followers = Vec::from_iter(world.replicas().filter(|it| *it != leader));
-    while !world.has_unapplied_writes(first) {
-        world.run_for(INSTANT)?;
-    }
+    run_until(world, |it| it.has_unapplied_writes(first))?;
     sever(world, &[&[leader], &others[..]].concat(), &followers);
     sever(world, &[leader], &[first]);
     // A reset link has it end the term well before it stands down.
@@ -84,34 +104,25 @@ fn a_term_that_only_a_cut_off_leader_has_ended_keeps_its_stored_writes() {
     }
 }
 
-/// The sequencer is cut off, and stores three writes alone. The next term's first block has one that is acknowledged,
-/// but only its sequencer hears of that, and loses its disk. The replicas go back to just after that term's grant.
-/// Gives whether it all came about.
-fn end_a_term_above_a_longer_tail(seed: u64, opens_late: bool) -> Checked<bool> {
+/// The sequencer is cut off, and stores a write alone. The next term's first block has one that is acknowledged, and
+/// chance decides which has the higher version. Only that term's sequencer hears of the anchor, and loses its disk.
+/// The replicas go back to just after its grant. Gives whether it all came about.
+fn end_a_term_above_its_tail(seed: u64, opens_late: bool) -> Checked<bool> {
     let (mut stage, first) = Stage::at_rest(seed)?;
     let replicas = Vec::from_iter(stage.world.replicas());
     let others = Vec::from_iter(stage.world.nodes().filter(|it| *it != first));
     sever(&mut stage.world, &[first], &others);
-    (0..3).for_each(|_| _ = stage.begin_a_large_write(first));
+    stage.begin_a_large_write(first);
     stage.world.run_for(SECOND / 20)?;
     sever(&mut stage.world, &[first], &replicas);
     let writes = Vec::from_iter(others.iter().map(|&it| stage.begin_a_large_write(it)));
-    let stamp = |world: &World| {
-        let leader = world.processes[world.leader().unwrap()].registry();
-        leader.unwrap().status().stamp
-    };
+    let stamp = |world: &World| status(world).stamp;
     let before = stamp(&stage.world);
-    while stamp(&stage.world).term == before.term {
-        stage.world.run_for(INSTANT)?;
-    }
+    run_until(&mut stage.world, |it| stamp(it).term != before.term)?;
     let old = stage.mark();
     let head = stamp(&stage.world).head;
-    while !others
-        .iter()
-        .any(|&it| stage.world.has_unapplied_writes(it))
-    {
-        stage.world.run_for(INSTANT)?;
-    }
+    let is_stored = |world: &World| others.iter().any(|&it| world.has_unapplied_writes(it));
+    run_until(&mut stage.world, is_stored)?;
     if stamp(&stage.world).head != head {
         return Ok(false);
     }
@@ -142,15 +153,85 @@ fn end_a_term_above_a_longer_tail(seed: u64, opens_late: bool) -> Checked<bool> 
     stage.world.machines[third].disk.set_syncs_fail(false);
     stage.demand_recovery()?;
     stage.reads_back(writes[place])?;
-    let leader = stage.world.processes[stage.world.leader().unwrap()].registry();
-    let view = leader.unwrap().status().view;
+    let view = status(&stage.world).view;
     Ok(view.branches.0.iter().any(|it| it.unsure_term.is_some()))
 }
 
 #[test]
 fn a_term_that_has_truly_ended_ousts_no_write_of_the_next() {
     for opens_late in [false, true] {
-        let play = |&seed: &u64| end_a_term_above_a_longer_tail(seed, opens_late).unwrap();
-        assert!((0..6).filter(play).count() > 0, "no end was unsure");
+        let play = |&seed: &u64| end_a_term_above_its_tail(seed, opens_late).unwrap();
+        assert!((0..8).filter(play).count() > 0, "no end was unsure");
     }
+}
+
+fn recovering(seed: u64) -> Checked<Stage> {
+    let mut stage = cluster(3, seed)?;
+    stage.are_writing = false;
+    stage.pass(SECOND)?;
+    let status = stage.status(stage.office.present)?.unwrap();
+    stage.recover_late(Recover::default(), &status, Duration::ZERO);
+    Ok(stage)
+}
+
+/// The leader is cut off so long before it would have ended a recovery, and the next one ends it. A write is
+/// acknowledged. The other replicas go back to the cut, and the members to when they had only stored that write.
+/// Gives whether the first leader had logged the end.
+fn end_a_recovery_without_a_quorum(seed: u64, earlier: Duration) -> Checked<bool> {
+    let mut undisturbed = recovering(seed)?.world;
+    let has_ended = |world: &World| world.leader().is_some() && status(world).view.era > 0;
+    run_until(&mut undisturbed, has_ended)?;
+    let mut stage = recovering(seed)?;
+    stage
+        .world
+        .run_for(undisturbed.now - earlier - stage.world.now)?;
+    let leader = stage.world.processes[stage.world.leader().unwrap()].machine;
+    let followers = Vec::from_iter(stage.world.replicas().filter(|it| *it != leader));
+    sever(&mut stage.world, &[leader], &followers);
+    let old = stage.mark();
+    stage.world.run_for(SECOND / 20)?;
+    stage.stop(leader);
+    stage.pass(10 * SECOND)?;
+    let true_branch = status(&stage.world).view.branches.since_epoch();
+    let first = stage.world.processes[stage.world.sequencer().unwrap()].machine;
+    stage
+        .world
+        .set_disk_delay(stage.world.replicas(), SECOND / 5);
+    let write = stage.begin_a_large_write(first);
+    let is_stored = |world: &World| world.nodes().all(|it| world.has_unapplied_writes(it));
+    run_until(&mut stage.world, is_stored)?;
+    let stored = stage.mark();
+    stage
+        .world
+        .set_disk_delay(stage.world.replicas(), DISK_DELAY);
+    stage.world.run_for(SECOND)?;
+    assert!(stage.is_written(write));
+    let lot = |machine| Lot {
+        back_to: (machine != leader).then(|| {
+            if followers.contains(&machine) {
+                old
+            } else {
+                stored
+            }
+        }),
+        ..Lot::default()
+    };
+    stage.strike(&Vec::from_iter((0..6).map(lot)));
+    stage.world.network.cuts.clear();
+    stage.pass(5 * SECOND)?;
+    let view = status(&stage.world).view;
+    let mut recoveries = view.branches.0.iter().filter(|it| it.is_recovery());
+    let is_false = recoveries.any(|it| it.epoch != true_branch);
+    stage.demand_recovery()?;
+    stage.reads_back(write).map(|()| is_false)
+}
+
+#[test]
+fn a_recovery_that_only_a_cut_off_leader_has_ended_loses_no_write() -> Checked {
+    let mut played = 0;
+    for (seed, steps) in (0..3).flat_map(|seed| [4, 16, 32, 64].map(|it| (seed, it))) {
+        played += usize::from(end_a_recovery_without_a_quorum(seed, steps * 2 * INSTANT)?);
+    }
+    assert!(played > 0, "no end was logged in vain");
+    Ok(())
 }
