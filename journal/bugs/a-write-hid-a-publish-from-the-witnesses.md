@@ -13,6 +13,7 @@
 | **One exhaustive `Command::terms`, which is checked** | Chosen. In a build with debug assertions, each command that claims to leave the note alone is held to that when it is applied. So every rule test and seed checks the list |
 
 The new list also has the commands that begin a branch or adopt a view. Those change the note too, though no write can be on its way beside them.
+The registry's state and witnesses now allow no wildcard arm on an enum. And the places that merge revocations, or compare what a rehearsed plan has read, take `View` and `Policy` apart without `..`.
 
 **Cost.** A write just behind a publication waits for its commit before the witnesses are told, as behind any order. No format.
 

@@ -344,8 +344,23 @@ impl View {
 
     /// Adds all that `other` has revoked, unless it was restored since.
     pub fn keep_revocations(&mut self, other: &Self) {
-        self.raise(other.format);
-        self.key_generation = self.key_generation.max(other.key_generation);
+        // With no `..`, so that a new kind of ending is not forgotten here.
+        let Self {
+            format,
+            key_generation,
+            policy: _,       // Below, at one format.
+            ended_tokens: _, // A recovery ends them all.
+            era: _,
+            epoch: _,
+            slots: _,
+            secret: _,
+            branches: _,
+            policy_epoch: _,
+            vacated: _,
+            last_recovery: _,
+        } = *other;
+        self.raise(format);
+        self.key_generation = self.key_generation.max(key_generation);
         let policy = Arc::make_mut(&mut self.policy);
         let mut other = other.clone();
         other.raise(self.format);

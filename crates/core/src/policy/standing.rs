@@ -81,17 +81,41 @@ impl Policy {
 
     /// Takes each word of `other` that is later than this policy's. Both are of one format.
     pub(crate) fn keep_revocations(&mut self, other: &Self) {
-        for (name, _) in (other.apps.iter()).filter(|(_, app)| app.fate == Fate::Destroyed) {
+        // With no `..`, so that a new kind of revocation is not forgotten here.
+        let Self {
+            apps,
+            custody,
+            standings,
+            revoked_clients,
+            // These follow the standings.
+            releases: _,
+            banned_platforms: _,
+            revoked_issuers: _,
+            client_cas: _,
+            revoked_cas: _,
+            // These stay as the history that goes on has them.
+            admins: _,
+            successions: _,
+            replicas: _,
+            min_nodes: _,
+            generations: _,
+            time_corrections: _,
+            corrected_at_height: _,
+            drop_silent_above: _,
+            excuses_absent: _,
+            vault: _,
+        } = other;
+        for (name, _) in apps.iter().filter(|(_, app)| app.fate == Fate::Destroyed) {
             if !self.is_destroyed(name) {
                 self.apply(PolicyChange::Fate(name.clone(), Fate::Destroyed));
             }
         }
-        if self.custody.roots != other.custody.roots {
-            self.custody.edit().roots.keep(&other.custody.roots);
+        if self.custody.roots != custody.roots {
+            self.custody.edit().roots.keep(&custody.roots);
         }
         self.keep_guards(other);
-        self.keep_endings(&other.custody);
-        for (subject, &standing) in other.standings.iter() {
+        self.keep_endings(custody);
+        for (subject, &standing) in standings.iter() {
             // † The later word wins, so a recovery undoes neither a revocation nor a restoration.
             if self.standings.get(subject) < Some(&standing) {
                 self.set_standing(subject.clone(), standing);
@@ -99,7 +123,7 @@ impl Policy {
         }
         let destroyed = self.apps.values().filter(|app| app.fate == Fate::Destroyed);
         let destroyed: BTreeSet<_> = destroyed.map(|app| Scope::App(app.id)).collect();
-        for (scope, theirs) in other.revoked_clients.iter() {
+        for (scope, theirs) in revoked_clients.iter() {
             if !destroyed.contains(scope) {
                 self.revoked_clients.edit(*scope).keep(theirs);
             }

@@ -28,7 +28,11 @@ impl State {
             }
             RootChange::Copy(number, platform, _) => (roots.later.iter())
                 .any(|it| it.number == *number && !it.copies.contains_key(platform)),
-            _ => false,
+            RootChange::Order
+            | RootChange::Retire(_)
+            | RootChange::Depart(_)
+            | RootChange::Moved(_)
+            | RootChange::GaveCa(_) => false,
         }
     }
 

@@ -34,7 +34,7 @@ impl List {
         match self {
             // At 16 bytes each, a whole view stays within half of the largest message.
             Self::Clients => 2_000_000,
-            _ => 4096,
+            Self::Nodes | Self::Issuers | Self::Releases => 4096,
         }
     }
 
@@ -42,7 +42,7 @@ impl List {
     fn reserve(self) -> usize {
         match self {
             Self::Clients => 2048,
-            _ => 64,
+            Self::Nodes | Self::Issuers | Self::Releases => 64,
         }
     }
 }

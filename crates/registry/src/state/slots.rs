@@ -240,7 +240,7 @@ impl State {
     pub(super) fn start_removal(&mut self, seat: Seat) {
         match self.view.slots[&seat].state {
             SlotState::Member => self.edit(seat, |it| (it.leaving, it.is_silent) = (true, false)),
-            _ => {
+            SlotState::Joining | SlotState::Trial => {
                 self.forget_absence(self.view.slots[&seat].node);
                 self.vacate(seat, Some(Refusal::Removed))
             }

@@ -154,9 +154,6 @@ pub(super) fn revokes_release(change: &PolicyChange) -> bool {
 }
 
 fn revokes(change: &PolicyChange) -> bool {
-    match change {
-        PolicyChange::Standing(_, standing) => standing.revoked,
-        PolicyChange::Clients(.., until, _) => until.is_some(),
-        _ => false,
-    }
+    matches!(change, PolicyChange::Standing(_, it) if it.revoked)
+        || matches!(change, PolicyChange::Clients(.., Some(_), _))
 }

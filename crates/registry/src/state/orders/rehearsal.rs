@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::view::View;
+use kedge_core::{policy::Policy, view::View};
 
 use super::{plan::Plan, signed::SignedOrder};
 use crate::state::State;
@@ -55,9 +55,44 @@ impl Rehearsal {
     /// Whether all that a large order's plan reads is the same. So joins and clients' revocations don't outdate it.
     fn holds_for(&self, view: &View) -> bool {
         let parts = |it: &View| {
-            let policy = &it.policy;
-            let cas = (policy.client_cas.clone(), policy.revoked_cas.clone());
-            (it.format, it.last_recovery, policy.apps.clone(), cas)
+            // With no `..`: replicas would diverge if a plan read a new field that is not compared here.
+            let View {
+                format,
+                last_recovery,
+                policy,
+                era: _,
+                epoch: _,
+                slots: _,
+                secret: _,
+                key_generation: _,
+                branches: _,
+                policy_epoch: _,
+                vacated: _,
+                ended_tokens: _,
+            } = it;
+            let Policy {
+                apps,
+                client_cas,
+                revoked_cas,
+                admins: _,
+                successions: _,
+                replicas: _,
+                min_nodes: _,
+                releases: _,
+                banned_platforms: _,
+                revoked_issuers: _,
+                revoked_clients: _,
+                standings: _,
+                custody: _,
+                generations: _,
+                time_corrections: _,
+                corrected_at_height: _,
+                drop_silent_above: _,
+                excuses_absent: _,
+                vault: _,
+            } = &**policy;
+            let cas = (client_cas.clone(), revoked_cas.clone());
+            (*format, *last_recovery, apps.clone(), cas)
         };
         parts(&self.view) == parts(view)
     }
