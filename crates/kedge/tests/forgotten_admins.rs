@@ -65,3 +65,18 @@ fn at_format_6_a_copy_of_her_profile_has_the_receipt_beside_her_line() {
     while_stopped(&mut cluster, put_back);
     revokes(&cluster, elsewhere(&cluster), "thief");
 }
+
+#[test]
+fn with_witnesses_a_new_admin_whose_profile_knows_nothing_recovers_from_a_rollback_of_every_disk() {
+    let mut cluster = handed_over(Cluster::with(&["--nodes", "3", "--witnesses", "3"]));
+    while_stopped(&mut cluster, put_back);
+    cluster.manifest.admin = elsewhere(&cluster);
+    wait_until("the advice", || {
+        (cluster.admin(&["status"]).text()).contains("the registry has gone back")
+    });
+    let stopped = cluster.admin(&["recover", "--accept-loss"]);
+    let (_, loss) = (stopped.stderr.split_once("--lose ")).expect(&stopped.stderr);
+    let loss = loss.split('`').next().unwrap();
+    (cluster.admin(&["recover", "--accept-loss", "--lose", loss])).ok();
+    revokes(&cluster, elsewhere(&cluster), "thief");
+}

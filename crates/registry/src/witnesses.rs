@@ -98,7 +98,19 @@ impl Registry {
     pub(crate) fn hear_witness(&mut self, from: WitnessId, record: Record) {
         if (self.witnessing.asked(self.state())).any(|it| it.id == from) {
             self.witnessing.records.hear(from, record, self.timer.now());
+            self.remember_noted_admins(&from);
             self.hasten();
+        }
+    }
+
+    /// † A recovery needs the note's admins, whose own profiles may not know of their office yet.
+    fn remember_noted_admins(&mut self, id: &WitnessId) {
+        let known = [&self.desk.remembered, &self.view().policy.successions];
+        let known = known.into_iter().max_by_key(|it| it.len());
+        let noted = self.note_ahead(id).and_then(|it| it.line.as_ref());
+        let line = noted.zip(known).and_then(|(it, known)| it.extending(known));
+        if let Some(line) = line.filter(|it| self.trust.admins_after(it).is_ok()) {
+            self.desk.remembered = line;
         }
     }
 

@@ -6,7 +6,7 @@ pub mod file;
 mod record;
 
 use kedge_core::format::Format;
-pub use record::{Claim, Note, Rank, Record, Request, Written};
+pub use record::{Claim, LineEnd, Note, Rank, Record, Request, Written};
 
 /// Feed it with `receive` and `stored`, and after each of those call `next_write`.
 pub struct Witness {

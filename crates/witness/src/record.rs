@@ -5,6 +5,8 @@ use kedge_core::{
     crypto::{Signed, Statement},
     format::Format,
     ids::{Hash, Nonce, PublicKey},
+    trust::Succession,
+    wire,
     witnesses::Witnesses,
 };
 use serde::{Deserialize, Serialize};
@@ -47,7 +49,40 @@ pub struct Note {
     pub founding: u64,
     /// The hash of the admin set, and a key of it for people to know it by.
     pub admins: (Hash, PublicKey),
+    /// For new admins who have yet to run a command, since old disks know nothing of them.
+    #[serde(with = "kedge_core::format::since_8")]
+    pub line: Option<LineEnd>,
     pub witnesses: Witnesses,
+}
+
+/// The last changes of admins, as many as a witness has room for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LineEnd {
+    /// How many came before them.
+    skipped: usize,
+    last: Vec<Succession>,
+}
+
+impl LineEnd {
+    /// The rest of a record can take 2,750 of its 4,096.
+    pub const MAX_BYTES: usize = 1200;
+
+    pub fn of(line: &[Succession]) -> Option<Self> {
+        let mut bytes = 0;
+        let fitting = line.iter().rev().take_while(|it| {
+            bytes += wire::encode(it).len();
+            bytes <= Self::MAX_BYTES
+        });
+        let skipped = line.len() - fitting.count();
+        let last = line[skipped..].to_vec();
+        (!last.is_empty()).then_some(Self { skipped, last })
+    }
+
+    /// The whole line, if `known` reaches these and lacks some. It is not verified.
+    pub fn extending(&self, known: &[Succession]) -> Option<Vec<Succession>> {
+        let start = known.get(..self.skipped)?;
+        (known.len() < self.skipped + self.last.len()).then(|| [start, &self.last].concat())
+    }
 }
 
 impl Note {

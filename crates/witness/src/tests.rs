@@ -2,6 +2,7 @@ use kedge_core::{
     branches::Mark,
     crypto::{SecretKey, SigningKey},
     ids::{ClusterId, Hash, Nonce},
+    trust::{Succession, TrustRoot},
     witnesses::{self, Witnesses},
 };
 
@@ -10,6 +11,26 @@ use crate::{file::*, *};
 fn claim(number: u64) -> Claim {
     let lot = Nonce::default();
     Claim { number, lot }
+}
+
+/// Each takes about 70 bytes, so the end that is noted is nearly as large as any.
+fn long_line() -> Vec<Succession> {
+    let mut admins = TrustRoot::empty(Format::NEWEST).admins;
+    admins.keys = vec![Default::default(); 2];
+    let signatures = Default::default();
+    vec![Succession { admins, signatures }; 1000]
+}
+
+#[test]
+fn the_end_of_a_long_line_extends_only_a_line_that_reaches_it() {
+    let line = long_line();
+    let end = LineEnd::of(&line).unwrap();
+    assert!(kedge_core::wire::encode(&end).len() > LineEnd::MAX_BYTES - 200);
+    assert_eq!(end.extending(&line[..990]).as_ref(), Some(&line));
+    assert_eq!(
+        [&line[..10], &line].map(|it| end.extending(it)),
+        [None, None]
+    );
 }
 
 /// As large as any.
@@ -32,6 +53,7 @@ fn note(number: u64, index: u64) -> Request {
         actions: u64::MAX,
         founding: u64::MAX,
         admins: Default::default(),
+        line: LineEnd::of(&long_line()),
         witnesses: Witnesses {
             former: Some(members.clone()),
             members,

@@ -11,11 +11,12 @@ use kedge_core::{
     custody::CustodyChange,
     ended::Ending,
     format::Format,
+    foundings::sets,
     policy::PolicyChange,
     view::View,
     witnesses::{Edition, Witness, Witnesses},
 };
-use kedge_witness::{Claim, Note, Rank, Written};
+use kedge_witness::{Claim, LineEnd, Note, Rank, Written};
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -129,6 +130,9 @@ impl State {
             actions: it.actions,
             founding: view.founding(),
             admins: (admins.hash(), *admins.keys.first()?),
+            line: (self.view.format >= Format::V8)
+                .then(|| LineEnd::of(&view.policy.successions))
+                .flatten(),
             witnesses: self.witnesses().clone(),
         })
     }
@@ -250,9 +254,19 @@ impl State {
     pub fn keep_later_witnesses(&self, adopted: &mut View) {
         if self.witnesses().edition > adopted.policy.custody.witnesses.edition
             && !self.were_witnesses_left_by(adopted)
+            && !self.were_witnesses_ended_by_former_admins(adopted)
         {
             Arc::make_mut(&mut adopted.policy).custody.edit().witnesses = self.witnesses().clone();
         }
+    }
+
+    /// † Old disks obey admins whom that view has replaced, and those can do without the witnesses' word.
+    fn were_witnesses_ended_by_former_admins(&self, adopted: &View) -> bool {
+        let mut known = sets(&self.view.policy.successions);
+        let latest = adopted.policy.successions.last();
+        adopted.format >= Format::V8
+            && self.witnesses().is_empty()
+            && latest.is_some_and(|latest| known.all(|it| *it != latest.admins))
     }
 
     /// † Whether a recovery in that view's history has gone on without the log's. Each history counts its own editions.
