@@ -23,12 +23,14 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [An admin's oldest withdrawal was forgotten](../bugs/the-oldest-withdrawal-was-forgotten.md) | 0.8.0 | current |
 | [One group kept a person from what another gave](../bugs/one-group-hid-what-another-gave.md) | 0.8.0 | current |
 | [The listed keys drifted from the issuer's, beside a running keeper](../bugs/listed-keys-drifted-from-the-issuers.md) | 0.8.0 | current |
 | [Any CA or certifier could vouch for a keeper](../bugs/anyone-could-vouch-for-a-keeper.md) | 0.8.0 | current |
 | [A time's zone was dropped](../bugs/a-time-zone-was-dropped.md) | 0.8.0 | current |
 | [A team's file changed another team's clients](../bugs/a-teams-file-changed-anothers-clients.md) | 0.8.0 | current |
 | [A revoked person kept a certificate from another group](../bugs/a-revoked-person-kept-another-groups-certificate.md) | 0.8.0 | current |
+| [A keeper's `publish` said "Done" before key nodes had saved it](../bugs/a-publish-said-done-unsaved.md) | 0.8.0 | current |
 | [A keeper's certificate ended in silence](../bugs/a-keepers-certificate-ended-in-silence.md) | 0.8.0 | current |
 | [A keeper failed at real web servers](../bugs/a-keeper-met-real-web-servers.md) | 0.8.0 | current |
 | [Three known issues of access that are limits](../bugs/three-limits-of-access.md) | 0.7.0 | current |

@@ -39,6 +39,7 @@ fn label(id: u8, base: Option<u8>, threshold: u8) -> Label {
         base: base.map(|id| Nonce([id; 16])),
         escrow: Escrow {
             proposed: None,
+            last_recovery: None,
             number: 1,
             holders: (1..=4)
                 .map(|number| SigningKey::from_seed(&SecretKey::from_bytes([number; 32])).public())

@@ -65,6 +65,9 @@ pub struct Custody {
     /// The backups that this cluster comes from, oldest first.
     #[serde(with = "crate::format::since_8")]
     pub origins: Vec<Origin>,
+    /// When each key last lost its duties, in cluster time. One that gets them back looks the same after each time.
+    #[serde(with = "crate::format::since_8")]
+    pub dismissed_ms: BTreeMap<PublicKey, u64>,
 }
 
 /// The policy that a restore began with.
@@ -93,6 +96,9 @@ pub struct Escrow {
     /// Its proposal's era and nonce. A recovery can lose a withdrawal, so it ends the proposal.
     #[serde(with = "crate::format::since_4")]
     pub proposed: Option<(u32, Nonce)>,
+    /// The view's [`last_recovery`](crate::view::View::last_recovery) then.
+    #[serde(with = "crate::format::since_8")]
+    pub last_recovery: Option<crate::branches::BranchId>,
 }
 
 impl Statement for Escrow {
@@ -181,6 +187,8 @@ pub enum CustodyChange {
     Disown(PublicKey),
     /// The registry's own.
     Witnesses(Witnesses),
+    /// The registry's own, for [`Custody::dismissed_ms`].
+    DateDismissal(PublicKey, u64),
 }
 
 impl Custody {
@@ -240,6 +248,7 @@ impl Custody {
             renewals,
             renewals_ended,
             origins,
+            dismissed_ms,
             // These are of the old admins and servers.
             escrow: _,
             last_backup: _,
@@ -255,6 +264,7 @@ impl Custody {
         self.upheld_admins.clone_from(upheld_admins);
         self.graces.clone_from(graces);
         self.origins.clone_from(origins);
+        self.dismissed_ms.clone_from(dismissed_ms);
         (self.renewal_mark, self.renewals) = (*renewal_mark, *renewals);
         self.renewals_ended = *renewals_ended;
         for (key, duties) in delegates {
@@ -308,6 +318,10 @@ impl Custody {
                 (self.renewal_mark, self.renewals) = (Some(mark), Some(word));
                 self.renewals_ended = Some(word).filter(|it| it.revoked).or(self.renewals_ended);
             }
+            CustodyChange::DateDismissal(key, time_ms) => {
+                let last = self.dismissed_ms.entry(key).or_default();
+                *last = time_ms.max(last.saturating_add(1));
+            }
             CustodyChange::Witnesses(witnesses) => self.witnesses = witnesses,
             CustodyChange::BackedUp(note) => self.last_backup = Some(note),
             CustodyChange::Roots(change) => self.roots.apply(change),
@@ -333,6 +347,7 @@ impl Policy {
             return trust.admins_after(&self.successions).map(|admins| Escrow {
                 number: 0,
                 proposed: None,
+                last_recovery: None,
                 holders: admins.keys.clone(),
                 threshold: admins.threshold,
             });
@@ -407,7 +422,7 @@ impl fmt::Display for CustodyChange {
             Self::Witnesses(_) => {
                 f.write_str("do what only the registry may do with the witnesses")
             }
-            Self::Grace(..) | Self::MarkRenewals(..) => {
+            Self::Grace(..) | Self::MarkRenewals(..) | Self::DateDismissal(..) => {
                 f.write_str("do what only the registry may do with certificates' ends")
             }
             Self::Grant(key, duties) => {

@@ -29,6 +29,7 @@ use kedge_core::{
     audit::{AuditHead, AuditKey},
     crypto::{Sealed, Signature, SigningKey, Statement},
     custody::CustodyChange,
+    epoch::ForeignEpoch,
     format::{Format, since_2, since_3, since_5},
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::{Caller, ClientCa, Quota, Rates, Role, RoleName, UriScheme},
@@ -138,7 +139,7 @@ pub enum Call {
     /// The registry's root, sealed to a replica's platform that the admins have certified.
     RootFor(Box<Endorsed<Platform>>),
     /// Whether a majority of members have saved a view that descends from this epoch's. Refused if the registry's does not.
-    Saved(u64),
+    Saved(ForeignEpoch),
     /// The registry's signature on [`Listed`](kedge_core::attest::Listed), for an allowed release.
     Receipt(Hash),
     /// Every change of admins. For anyone, since each proves itself, and it takes them to check a replica.
@@ -345,6 +346,7 @@ impl Action {
             Self::DropSilentAbove(_) | Self::RemoveAsIssuer(..) => Format::V5,
             Self::LeaseDecrypts(..) | Self::ApplyPolicy(_) => Format::V5,
             Self::ExcuseAbsent(_) => Format::V6,
+            Self::Custody(CustodyChange::DateDismissal(..)) => Format::V8,
             Self::LeaseDerives(..) | Self::OpenVaultPort(_) | Self::CloseVaultPort => Format::V7,
             Self::SetWitnesses(_)
             | Self::AbandonWitnesses

@@ -16,6 +16,7 @@ use kedge_core::{
     crypto::{Signed, UnsealKey},
     custody::Duty,
     deposit::Deposit,
+    epoch::ForeignEpoch,
     format::Format,
     foundings::sets,
     ids::{Hash, IncarnationId, NodeId, Nonce, PublicKey},
@@ -56,7 +57,7 @@ const AWAITS_REMOVAL: &str = "a majority of the other members must first hold al
 
 pub(crate) struct Desk {
     pub challenge: Nonce,
-    /// The changes of admins that this replica's folder remembers, verified.
+    /// The changes of admins that this replica's folder or a witness remembers, verified.
     pub remembered: Vec<Succession>,
     /// For those, verified too.
     pub receipts: Receipts,
@@ -66,6 +67,8 @@ pub(crate) struct Desk {
     recovering: Option<Recovering>,
     /// The last action that was written to this process's log.
     logged: u64,
+    /// The last epoch that cut clients off, and that most members were seen to have saved.
+    saved_cut_off: u64,
 }
 
 struct OpenCall {
@@ -92,7 +95,7 @@ enum Wish {
     Admits(Box<Caller>),
     Foresee(Box<Action>),
     Order(Box<Pending>),
-    Saved(u64),
+    Saved(ForeignEpoch),
     Receipt(Hash),
 }
 
@@ -123,6 +126,7 @@ impl Desk {
             calls: Vec::new(),
             recovering: None,
             logged,
+            saved_cut_off: 0,
         }
     }
 }
@@ -603,6 +607,7 @@ impl Registry {
         let checked = (state.check_renewers(&order.signed.order.action, &self.trust))
             .and_then(|()| state.check_certifiable(&order.signed.order.action, &self.trust))
             .and_then(|()| overlap::check_order(&state.view.policy, &order.signed.order.action))
+            .and_then(|()| state.check_room_to_withdraw(&order.signed))
             .and_then(|()| self.check_spare(&mut order.signed))
             .and_then(|()| self.check_readers(&mut order.signed));
         // The log passes over a copy that was judged among other replicas.

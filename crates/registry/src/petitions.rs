@@ -53,7 +53,7 @@ impl Registry {
             view,
             time_ms,
             now,
-            awaits_witnesses: !self.is_witnessed(self.state().action_count()),
+            awaits_witnesses: self.could_lose_a_publication(),
         };
         self.outputs.push_back(Output::Hear(Box::new(hearing)));
     }

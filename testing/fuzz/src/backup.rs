@@ -49,6 +49,7 @@ pub fn backup_seeds() -> Vec<Vec<u8>> {
         base: None,
         escrow: Escrow {
             proposed: None,
+            last_recovery: None,
             number: 0,
             holders: vec![SigningKey::from_seed(&HOLDER).public()],
             threshold: 1,

@@ -494,7 +494,7 @@ impl Registry {
 
     /// Waits until a majority of key nodes have saved this epoch, unless they can't now.
     pub fn keeping(&self, epoch: u64) -> Keeping {
-        match self.settled(Call::Saved(epoch)) {
+        match self.settled(Call::Saved(epoch.into())) {
             Ok(Answer::Saved(true)) => Keeping::Saved,
             Ok(Answer::Refused(_)) => Keeping::Left,
             _ => Keeping::RegistryOnly,

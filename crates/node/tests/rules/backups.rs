@@ -56,6 +56,7 @@ fn the_registry_cannot_name_who_opens_a_backup() {
 
     let escrow = Escrow {
         proposed: None,
+        last_recovery: None,
         number: 1,
         holders: thief.clone(),
         threshold: 1,

@@ -177,6 +177,7 @@ fn of_custody(change: &CustodyChange) -> Terms {
         | CustodyChange::Witnesses(_)
         | CustodyChange::Grace(..)
         | CustodyChange::MarkRenewals(..)
+        | CustodyChange::DateDismissal(..)
         | CustodyChange::Roots(
             RootChange::Order | RootChange::Add(_) | RootChange::Copy(..) | RootChange::Depart(_),
         ) => USUAL,

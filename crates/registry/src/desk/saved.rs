@@ -31,8 +31,18 @@ impl Registry {
         2 * savers.count() > self.census.members().count()
     }
 
-    pub(super) fn saved(&self, epoch: u64, is_late: bool) -> Option<Answer> {
-        let Some(epoch) = self.state().view.own_epoch(ForeignEpoch::from(epoch)) else {
+    /// † Whether a rollback could undo the last order or publication, and no witness or member notice.
+    pub(crate) fn could_lose_a_publication(&mut self) -> bool {
+        let epoch = self.state().cut_off;
+        // Each login asks, so the members are counted only until most have it.
+        if epoch != self.desk.saved_cut_off && self.have_most_noted(epoch, |it| it.saved_epoch) {
+            self.desk.saved_cut_off = epoch;
+        }
+        epoch != self.desk.saved_cut_off || !self.is_witnessed(self.state().action_count())
+    }
+
+    pub(super) fn saved(&self, epoch: ForeignEpoch, is_late: bool) -> Option<Answer> {
+        let Some(epoch) = self.state().view.own_epoch(epoch) else {
             return Some(Answer::Refused(LEFT.into()));
         };
         // A view that a recovery has adopted does not yet say where it leaves the registry's own.

@@ -24,6 +24,7 @@ fn an_escrow_needs_the_threshold_and_no_earlier_one_comes_back() {
     let escrow = |world: &World, number, signers| {
         let escrow = Escrow {
             proposed: None,
+            last_recovery: None,
             number,
             holders: vec![key("holder", number as usize).public()],
             threshold: 1,

@@ -39,7 +39,7 @@ fn an_epoch_that_the_replicas_have_lost_is_not_saved_by_a_higher_one() {
         let present = world.view().epoch;
         world.script(0..3, |it| it.saved_epoch = present);
         world.run(2000);
-        match world.call(Call::Saved(epoch)) {
+        match world.call(Call::Saved(epoch.into())) {
             Answer::Saved(true) => assert!(!goes_back),
             Answer::Refused(_) => assert!(goes_back),
             other => panic!("{other:?}"),
@@ -59,7 +59,7 @@ fn a_nodes_epoch_of_a_lost_history_saves_nothing() {
     for (saved, counts) in [(since - 1, false), (since, true)] {
         world.script(0..3, |it| it.saved_epoch = saved);
         world.run(2000);
-        let answer = world.call(Call::Saved(epoch));
+        let answer = world.call(Call::Saved(epoch.into()));
         assert_eq!(matches!(answer, Answer::Saved(true)), counts, "{answer:?}");
     }
 }

@@ -16,7 +16,12 @@ use kedge_core::{
 use kedge_registry::admin::*;
 use kedge_testkit::keys::*;
 
-use crate::{orders::create, world::World};
+use crate::{
+    branches::{go_back, snapshot},
+    orders::create,
+    recovery::await_done,
+    world::World,
+};
 
 pub fn pay() -> AppName {
     "pay".parse().unwrap()
@@ -163,9 +168,47 @@ fn no_root_goes_to_a_replica_before_its_order_has_passed() {
 fn first_escrow(world: &World) -> Escrow {
     Escrow {
         proposed: None,
+        last_recovery: None,
         number: 1,
         holders: vec![world.keys.admins[1].public()],
         threshold: 1,
+    }
+}
+
+#[test]
+fn two_recoveries_that_begin_one_era_share_no_escrow() {
+    let mut world = World::serving(3);
+    let old = snapshot(&world);
+    let [first, second] = [(); 2].map(|()| {
+        go_back(&mut world, &old, 0..3);
+        let order = world.recovery(|_| {});
+        await_done(&mut world, &order);
+        Escrow {
+            proposed: Some((world.view().era, Default::default())),
+            last_recovery: world.view().last_recovery,
+            ..first_escrow(&world)
+        }
+    });
+    assert_eq!(first.proposed, second.proposed);
+    let [stale, fresh] =
+        [first, second].map(|it| Action::Custody(CustodyChange::Escrow(world.keys.endorse(it))));
+    world.must_refuse(stale, "before a recovery");
+    world.must(fresh);
+}
+
+#[test]
+fn each_removal_of_a_delegate_is_dated_from_format_8() {
+    for format in [Format::V7, Format::V8] {
+        let (mut world, job) = (World::at_format(3, format), key("job", 0).public());
+        let [first, second] = [(); 2].map(|()| {
+            world.must(Action::Custody(CustodyChange::Grant(
+                job,
+                [Duty::Backup].into(),
+            )));
+            world.must(Action::Custody(CustodyChange::Disown(job)));
+            world.view().policy.custody.dismissed_ms.get(&job).copied()
+        });
+        assert_eq!(first < second, format == Format::V8);
     }
 }
 
@@ -415,6 +458,7 @@ fn an_escrow_that_was_carried_out_cannot_be_withdrawn_and_one_from_another_era_i
         holders: vec![key("holder", 0).public()],
         threshold: 1,
         proposed: Some((era, Default::default())),
+        last_recovery: None,
     };
     let [stale, fresh] =
         [1, 0].map(|era| Action::Custody(CustodyChange::Escrow(world.keys.endorse(escrow(era)))));

@@ -1,10 +1,15 @@
 //! What waits for the witnesses.
 
-use kedge_core::{format::Format, ids::IncarnationId, witnesses::Witness};
+use kedge_core::{
+    format::Format, ids::IncarnationId, login::Petition, session::ToRegistry, witnesses::Witness,
+};
 use kedge_registry::admin::{Action, Answer};
 
 use crate::{
-    orders::create,
+    branches::{go_back, snapshot, write_up_to},
+    orders::{create, replace_admins},
+    proposals::add_issuer,
+    recovery::{await_done, disks, restart_from},
     revocations::{instance, with_app},
     trust::certification,
     world::World,
@@ -94,4 +99,56 @@ fn a_certificate_is_given_only_once_the_witnesses_know_of_its_entry() {
     assert!(waits, "{answer:?}");
     world.witnesses = off;
     assert!(matches!(world.submit(&order, 2), Answer::MayCertify(..)));
+}
+
+#[test]
+fn former_admins_on_old_disks_cannot_take_the_witnesses_from_their_heirs() {
+    for is_by_the_heirs in [false, true] {
+        let mut world = World::serving(3);
+        world.name_witnesses();
+        let (mut old, mut signers) = (disks(&world), (world.keys.admins.clone(), Vec::new()));
+        replace_admins(&mut world);
+        let heirs = (world.keys.admins.clone(), world.keys.successions.clone());
+        if is_by_the_heirs {
+            world.run(500);
+            (old, signers) = (disks(&world), heirs.clone());
+        }
+        write_up_to(&mut world, 10);
+        world.stop_nodes(0..3);
+        (world.keys.admins, world.keys.successions) = signers;
+        restart_from(&mut world, old);
+        world.must(Action::AbandonWitnesses);
+        (world.keys.admins, world.keys.successions) = heirs;
+        let order = world.recovery(|_| {});
+        world.submit(&order, 2);
+        (0..3).for_each(|node| drop(world.reboot(node)));
+        await_done(&mut world, &order);
+        let are_gone = world.view().policy.custody.witnesses.is_empty();
+        assert_eq!(are_gone, is_by_the_heirs);
+    }
+}
+
+#[test]
+fn the_witnesses_show_old_disks_the_office_of_admins_who_have_run_no_command() {
+    let mut world = World::serving(3);
+    world.name_witnesses();
+    let old = snapshot(&world);
+    replace_admins(&mut world);
+    go_back(&mut world, &old, 0..3);
+    let line = std::mem::take(&mut world.keys.successions);
+    assert_eq!(world.ask_status().forgotten_successions, line);
+}
+
+#[test]
+fn a_keeper_is_answered_only_once_most_members_have_saved_the_keys() {
+    let mut world = with_app(3);
+    world.must(add_issuer("ci", 0));
+    let epoch = world.view().epoch;
+    for (savers, waits) in [(0..1, true), (0..2, false)] {
+        world.script(savers, |it| it.saved_epoch = epoch);
+        world.run(2000);
+        world.send(0, ToRegistry::Petition(1, Box::new(Petition::Key)));
+        world.run(500);
+        assert_eq!(world.could_lose_a_publication.take(), Some(waits));
+    }
 }

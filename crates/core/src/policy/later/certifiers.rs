@@ -15,9 +15,13 @@ impl Custody {
         let mut taken = Vec::new();
         for (&key, theirs) in &other.graces {
             let own = self.graces.get(&key).cloned().unwrap_or_default();
-            if age == Age::Unknown && !has_later_word(theirs, &own) {
+            // † A key that was dismissed before has the same ends after each time.
+            let date =
+                (other.dismissed_ms.get(&key)).filter(|&it| Some(it) > self.dismissed_ms.get(&key));
+            if age == Age::Unknown && date.is_none() && !has_later_word(theirs, &own) {
                 continue;
             }
+            self.dismissed_ms.extend(date.map(|it| (key, *it)));
             let apps = BTreeSet::from_iter(self.certified_by(&key).chain(other.certified_by(&key)));
             let ends = self.earlier_ends(other, &key, &apps);
             let standing = apps.into_iter().filter(|app| self.stands_by(&key, app));
@@ -142,6 +146,24 @@ mod tests {
             }
             assert_eq!(merged(&backup, &starts[1], Age::Later).1, 0);
         }
+    }
+
+    #[test]
+    fn a_key_that_was_dismissed_before_is_dismissed_anew_only_by_a_later_date() {
+        let remove = |custody: &Custody, time_ms| {
+            let mut custody = next(custody, 0).swap_remove(2);
+            custody.apply(CustodyChange::DateDismissal(KEY, time_ms));
+            custody
+        };
+        let add = |custody: &Custody| next(custody, 0).swap_remove(0);
+        let first = remove(&add(&Custody::default()), 10);
+        let backup = add(&first);
+        for base in [&backup, &add(&Custody::default())] {
+            let again = remove(&restored(base), 20);
+            assert_eq!(merged(&backup, &again, Age::Unknown), (rights(&again), 1));
+        }
+        let got = merged(&backup, &restored(&first), Age::Unknown);
+        assert_eq!(got, (rights(&backup), 0));
     }
 
     #[test]

@@ -42,6 +42,7 @@ impl SetEscrow {
             holders: Vec::from_iter(BTreeSet::from_iter(self.holders)),
             threshold,
             proposed: Some((status.view.era, Nonce::random(&mut rand::rng()))),
+            last_recovery: status.view.last_recovery,
         };
         escrow.check().map_err(anyhow::Error::msg)?;
         let escrow = Endorsed::unsigned(escrow, policy.successions.clone());

@@ -50,7 +50,9 @@ impl Planner<'_> {
             CustodyChange::Roots(change) => steps = self.before_root_change(change)?,
             // Or one wrong note would silence the warning for years.
             CustodyChange::BackedUp(note) => note.time_ms = note.time_ms.min(self.state.time_ms),
-            CustodyChange::Grace(..) | CustodyChange::MarkRenewals(..) => {
+            CustodyChange::Grace(..)
+            | CustodyChange::MarkRenewals(..)
+            | CustodyChange::DateDismissal(..) => {
                 return Err("only the registry sets those ends".into());
             }
             CustodyChange::Witnesses(_) => {
@@ -64,8 +66,11 @@ impl Planner<'_> {
 
     fn take_escrow(&self, escrow: &mut Endorsed<Escrow>) -> Result<(), Refusal> {
         let (policy, endorsers) = (self.policy, &self.signed.appointers);
+        // † It has no basis, and two recoveries may begin one era.
+        let is_of_this_recovery = escrow.statement.last_recovery == self.view.last_recovery;
         unfit_unless(
-            (escrow.statement.proposed).is_none_or(|(era, _)| era == self.view.era),
+            is_of_this_recovery
+                && (escrow.statement.proposed).is_none_or(|(era, _)| era == self.view.era),
             "this proposal is from before a recovery: make it again",
         )?;
         (self
@@ -159,7 +164,10 @@ impl Planner<'_> {
         // One who could read the audit trails keeps their keys, so later records get new ones.
         let new_keys = custody.has(&key, &Duty::Audit).then_some(Step::RotateKeys);
         let graces = self.state.graces_for(key).into_iter().map(Step::Set);
-        Ok(new_keys.into_iter().chain(graces).collect())
+        let date = CustodyChange::DateDismissal(key, self.state.time_ms);
+        let date =
+            (self.view.format >= Format::V8).then_some(Step::Set(PolicyChange::Custody(date)));
+        Ok(new_keys.into_iter().chain(graces).chain(date).collect())
     }
 
     fn before_root_change(&self, change: &RootChange) -> Planned {

@@ -63,6 +63,8 @@ pub struct World {
     pub old_witness: Option<IncarnationId>,
     /// The epoch by which each petition was heard.
     pub hearings: Vec<u64>,
+    /// Whether the last one was told that a rollback could still undo a publication.
+    pub could_lose_a_publication: Option<bool>,
 }
 
 pub struct Replica {
@@ -159,6 +161,7 @@ impl World {
             witnesses: BTreeMap::new(),
             old_witness: None,
             hearings: Vec::new(),
+            could_lose_a_publication: None,
             keys,
             rng,
         };
@@ -493,7 +496,10 @@ impl World {
         let me = self.replicas[slot].process.as_ref().unwrap().0;
         let (to, message) = match output {
             Output::ToNode(to, message) => (to, message),
-            Output::Hear(hearing) => return self.hearings.push(hearing.view.epoch),
+            Output::Hear(hearing) => {
+                self.could_lose_a_publication = Some(hearing.awaits_witnesses);
+                return self.hearings.push(hearing.view.epoch);
+            }
             Output::ToWitness(to, request) => {
                 let is_unread = self.old_witness == Some(to.id)
                     && matches!(request, kedge_witness::Request::AskFormat);
