@@ -9,8 +9,10 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use kedge_client::{Action, Client, Code, Condition, Error, Revise, SharedNonce, Write, Written};
-use kedge_core::{audit::Verb, policy::Right, write::Outcome};
+use kedge_client::{
+    Action, Client, Code, Condition, Error, KeyChange, Reason, Revise, SharedNonce, Write, Written,
+};
+use kedge_core::{audit::Verb, write::Outcome};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -25,7 +27,14 @@ pub struct Doubts {
     flights: Mutex<HashMap<String, Vec<Flight>>>,
 }
 
-type Open = (SharedNonce, Weak<IsAwaited>);
+#[derive(Clone)]
+struct Open {
+    nonce: SharedNonce,
+    is_awaited: Weak<IsAwaited>,
+    /// It stays in the write's app.
+    sender: Client,
+}
+
 type IsAwaited = dyn Fn() -> bool + Send + Sync;
 type Flight = (Action, watch::Receiver<()>);
 
@@ -41,7 +50,7 @@ impl Subject {
     ///
     /// † A read can show another caller's write that no witness has. A write's answer waits for them, also if it is a refusal.
     pub async fn vouch_for_reads(&self, client: &Client) -> Result<(), Error> {
-        match client.write(self.new_futile_write()).await {
+        match in_no_call(client).write(self.new_futile_write()).await {
             Err(it) if it.code == Code::VersionMismatch => Ok(()),
             Err(it) if it.code == Code::OutcomeUnknown => {
                 let why = format!(
@@ -57,6 +66,19 @@ impl Subject {
     /// It differs each time, or a refusal for the time's sake would be the answer to every later try.
     fn new_futile_write(&self) -> Write {
         self.futile_write(rand::random::<u64>() | 1 << 63)
+    }
+
+    /// A role may only rotate, so for a key it rotates one beside it that does not exist, if there is room for that name.
+    fn new_settling_write(&self) -> Write {
+        let rotation = |name| {
+            let missing = format!("{name}-{:032x}", rand::random::<u128>());
+            Write::new(&missing, Action::Key(KeyChange::Rotate), Condition::Always)
+        };
+        match self {
+            Self::Key(name) => Some(rotation(name)).filter(|it| it.check().is_ok()),
+            Self::Secret(_) => None,
+        }
+        .unwrap_or_else(|| self.new_futile_write())
     }
 
     /// One that is refused, since it needs a version that nothing has.
@@ -98,11 +120,9 @@ impl Doubts {
         is_awaited: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<Written, Error> {
         write.check()?;
-        let subjects = Verb::each(&write).filter_map(|(verb, name)| match verb.right() {
-            Right::Write => Some(Subject::Secret(name.into())),
-            Right::Manage => Some(Subject::Key(name.into())),
-            // A late rotation undoes nothing.
-            _ => None,
+        let subjects = Verb::each(&write).map(|(verb, name)| match verb {
+            Verb::Put | Verb::Delete => Subject::Secret(name.into()),
+            Verb::Key(_) => Subject::Key(name.into()),
         });
         let subjects = Vec::from_iter(subjects);
         let strong: Arc<IsAwaited> = Arc::new(is_awaited);
@@ -119,7 +139,11 @@ impl Doubts {
         let attempt = || async {
             let nonce = SharedNonce::default();
             for subject in subjects.iter().cloned() {
-                let open = (nonce.clone(), weak.clone());
+                let open = Open {
+                    nonce: nonce.clone(),
+                    is_awaited: weak.clone(),
+                    sender: client.clone(),
+                };
                 self.nonces.lock().entry(subject).or_default().push(open);
             }
             let written = send(write.clone(), nonce.clone()).await;
@@ -162,8 +186,10 @@ impl Doubts {
     async fn settle_all(&self, client: &Client, subjects: &[Subject]) -> Result<(), Error> {
         for subject in subjects {
             let nonces = self.nonces.lock().get(subject).cloned();
-            let is_in_doubt = |it: &Open| it.1.upgrade().is_none_or(|waits| !waits());
-            for (nonce, _) in nonces.unwrap_or_default().into_iter().filter(is_in_doubt) {
+            let is_in_doubt = |it: &Open| {
+                it.is_awaited.upgrade().is_none_or(|waits| !waits()) && it.is_in_app_of(client)
+            };
+            for Open { nonce, .. } in nonces.unwrap_or_default().into_iter().filter(is_in_doubt) {
                 // † Or the earlier write could replace or erase what this one stores.
                 Box::pin(settle(client, subject, &nonce)).await?;
                 self.forget(subject, &nonce);
@@ -188,7 +214,7 @@ impl Doubts {
     fn forget(&self, subject: &Subject, nonce: &SharedNonce) {
         let mut doubts = self.nonces.lock();
         if let Some((subject, mut nonces)) = doubts.remove_entry(subject) {
-            nonces.retain(|it| !Arc::ptr_eq(&it.0, nonce));
+            nonces.retain(|it| !Arc::ptr_eq(&it.nonce, nonce));
             doubts.extend((!nonces.is_empty()).then_some((subject, nonces)));
         }
     }
@@ -198,13 +224,36 @@ fn is_overtaken(error: &Error) -> bool {
     (Outcome::Overtaken.into_result()).is_err_and(|it| it.message == error.message)
 }
 
+impl Open {
+    /// † Each app has its own nonces, so a write of another app would leave this one free to apply.
+    fn is_in_app_of(&self, client: &Client) -> bool {
+        // One that has had no answer yet is tied to the present app.
+        client.stays_app(client.app_changes());
+        (self.sender.only_app().zip(client.only_app())).is_none_or(|(its, own)| its == own)
+    }
+}
+
 /// Afterwards the write with this nonce has applied, or never will.
 async fn settle(client: &Client, subject: &Subject, nonce: &SharedNonce) -> Result<(), Error> {
-    match client
-        .write_under(subject.new_futile_write(), Some(nonce.clone()))
-        .await
-    {
-        Err(it) if matches!(it.code, Code::VersionMismatch | Code::IdempotencyKeyReused) => Ok(()),
+    let take = || async {
+        let (client, write) = (in_no_call(client), subject.new_settling_write());
+        client.write_under(write, Some(nonce.clone())).await
+    };
+    let is_taken =
+        |it: &Error| matches!(it.code, Code::VersionMismatch | Code::IdempotencyKeyReused);
+    let may_pass = |it: &Error| {
+        matches!(
+            it.code,
+            Code::Unavailable | Code::Overloaded | Code::OutcomeUnknown
+        ) && it.reason != Some(Reason::ClocksDisagree)
+    };
+    let taken = match take().await {
+        // Any refusal by the sequencer takes the nonce, as one of its old date does. Only a second write tells that from a node's.
+        Err(it) if !is_taken(&it) && !may_pass(&it) => take().await,
+        taken => taken,
+    };
+    match taken {
+        Err(it) if is_taken(&it) => Ok(()),
         Err(it) if it.code == Code::OutcomeUnknown => {
             let why =
                 "an earlier write to this name may yet apply, so this one was not sent; try again";
@@ -212,6 +261,11 @@ async fn settle(client: &Client, subject: &Subject, nonce: &SharedNonce) -> Resu
         }
         other => other.map(drop),
     }
+}
+
+/// A futile write must not pass for a repeat of the call that it serves, or it would get that call's answer.
+fn in_no_call(client: &Client) -> Client {
+    client.clone().for_call(rand::random())
 }
 
 impl Drop for Sent<'_> {

@@ -1,14 +1,19 @@
 //! A write that the agent has answered with 504 reaches the cluster after later ones.
 
-use std::{cell::Cell, collections::BTreeMap};
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use crate::common::{Cluster, Curl, Running, wait_until};
 use futures_util::{StreamExt as _, stream};
 use kedge_agent::doubts::Doubts;
 use kedge_client::{
-    Action, Algorithm, Client, Code, Condition, Error, KeyChange, Material, Profile, Revise, Write,
+    Action, Algorithm, Client, Code, Condition, Error, KeyChange, Material, Profile, Revise,
+    SharedNonce, Write,
 };
-use kedge_core::ids::Hash;
+use kedge_core::{ids::Hash, write::WriteId};
 use rustix::process::Signal;
 
 /// Sends `late` and then `next`, but holds the former back until the latter is done. Says whether it still applies.
@@ -41,6 +46,7 @@ fn a_write_in_doubt_never_applies_after_the_agents_next_to_that_name() {
     let (cluster, agent) = (Cluster::start(), Doubts::default());
     let configure = Action::Revise(Revise::ConfigureApp(Default::default()));
     let create = Action::Key(KeyChange::Create(Default::default()));
+    let rotate = || Action::Key(KeyChange::Rotate);
     let import = Action::ImportKey(Box::new(Material::new(Algorithm::Aes256, &[7; 32]).into()));
     for (late, next) in [
         (
@@ -50,9 +56,114 @@ fn a_write_in_doubt_never_applies_after_the_agents_next_to_that_name() {
         (always("", configure.clone()), configure),
         (always("key", Action::Key(KeyChange::Disable)), create),
         (always("key", import), Action::Key(KeyChange::Retire(1))),
+        (always("key", Action::Key(KeyChange::Disable)), rotate()),
+        (always("key", rotate()), Action::Key(KeyChange::Enable)),
     ] {
         assert!(!applies_late(&cluster, [&agent; 2], late, next));
     }
+}
+
+/// Leaves `write` in doubt without sending it, under a nonce of this date. Returns that.
+async fn hold(agent: &Doubts, client: &Client, write: Write, date_ms: Option<u64>) -> SharedNonce {
+    let held = Cell::new(None);
+    let hold = |_, nonce: SharedNonce| {
+        nonce.get_or_init(|| WriteId::new(0, date_ms, &mut rand::rng()).nonce);
+        held.set(Some(nonce));
+        async { Err(Error::new(Code::OutcomeUnknown, "it is held")) }
+    };
+    assert!(agent.write(client, write, hold, || true).await.is_err());
+    held.take().unwrap()
+}
+
+async fn send_through(agent: &Doubts, client: &Client, write: Write) -> Result<u64, Error> {
+    let send = |write, nonce| client.write_under(write, Some(nonce));
+    Ok(agent.write(client, write, send, || true).await?.version)
+}
+
+async fn assert_is_ended(client: &Client, write: Write, nonce: SharedNonce) {
+    let late = client.write_under(write, Some(nonce)).await;
+    assert_eq!(late.unwrap_err().code, Code::IdempotencyKeyReused);
+}
+
+#[test]
+fn a_role_that_may_only_rotate_ends_its_rotation_in_doubt() {
+    let (cluster, agent) = (Cluster::start(), Doubts::default());
+    (cluster.admin(&["app", "role", "demo", "rotor", "--rotate", "key"])).ok();
+    (cluster.admin(&["app", "issue", "demo", "--role", "rotor", "--out", "r.toml"])).ok();
+    let profile = Profile::load(cluster.path("r.toml")).unwrap();
+    let owner = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (owner, create) = (
+            Client::from_profile(&owner).unwrap(),
+            KeyChange::Create(Default::default()),
+        );
+        owner.change_key("key", create).await.unwrap();
+        let client = Client::from_profile(&profile).unwrap();
+        let rotate = || always("key", Action::Key(KeyChange::Rotate));
+        let nonce = hold(&agent, &client, rotate(), None).await;
+        send_through(&agent, &client, rotate()).await.unwrap();
+        assert_is_ended(&client, rotate(), nonce).await;
+    });
+}
+
+#[test]
+fn another_apps_write_leaves_a_write_in_doubt() {
+    let (cluster, agent) = (Cluster::start(), Doubts::default());
+    let profiles = ["demo", "other"].map(|it| &cluster.manifest.apps[it].profile);
+    let profiles = profiles.map(|it| Profile::load(it).unwrap());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let [demo, other] = profiles.map(|it| Client::from_profile(&it).unwrap());
+        tokio::try_join!(demo.ready(), other.ready()).unwrap();
+        let put = |value| always("db", Action::put(value));
+        let nonce = hold(&agent, &demo.for_one_app(Some("demo")), put("old"), None).await;
+        for client in [&other, &demo] {
+            let request = client.for_one_app(None);
+            send_through(&agent, &request, put("new")).await.unwrap();
+        }
+        assert_is_ended(&demo, put("old"), nonce).await;
+    });
+}
+
+#[test]
+fn the_date_of_a_write_in_doubt_is_no_veto_on_the_next() {
+    let (cluster, agent) = (Cluster::start(), Doubts::default());
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::from_profile(&profile).unwrap().for_call([7; 16]);
+        let (value, ttl_seconds) = ("held".into(), Some(1));
+        let put = always("lock", Action::Put { value, ttl_seconds });
+        client.write(put.clone()).await.unwrap();
+        while client.get("lock").await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let long_ago_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - 600_000;
+        let nonce = hold(&agent, &client, put.clone(), Some(long_ago_ms)).await;
+        send_through(&agent, &client, put.clone()).await.unwrap();
+        assert_is_ended(&client, put, nonce).await;
+    });
+}
+
+#[test]
+fn a_repeat_does_not_get_the_refusal_that_its_first_attempt_never_heard_of() {
+    let (cluster, agent) = (Cluster::start(), Doubts::default());
+    let quota = |most| (cluster.admin(&["app", "quota", "demo", "--max-secrets", most])).ok();
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::from_profile(&profile).unwrap() });
+    let put = |name: &str| runtime.block_on(client.put(name, "value"));
+    quota("1");
+    let mut names = (0..).map(|it| format!("filler-{it}"));
+    wait_until("the quota", || put(&names.next().unwrap()).is_err());
+    let (call, write) = (
+        client.clone().for_call([7; 16]),
+        always("db", Action::put("value")),
+    );
+    let nonce = runtime.block_on(hold(&agent, &call, write.clone(), None));
+    let unheard = runtime.block_on(call.write_under(write.clone(), Some(nonce)));
+    assert_eq!(unheard.unwrap_err().code, Code::QuotaExceeded);
+    quota("10000");
+    wait_until("the room", || put("another").is_ok());
+    (runtime.block_on(send_through(&agent, &call, write))).unwrap();
 }
 
 #[test]
