@@ -70,7 +70,8 @@ impl Duties {
     pub async fn render_once(&self, client: &Client) -> Result<()> {
         let mut gaps = Vec::new();
         for rendering in &self.renderings {
-            let (installed, _) = rendering.render(client, Some(TURN_PATIENCE)).await?;
+            let (installed, _, removal) = rendering.render(client, Some(TURN_PATIENCE)).await?;
+            removal.await??;
             let gap = |why| format!("cannot render all of {:?}: {why}", rendering.folder);
             gaps.extend(installed.left_out.map(gap));
         }

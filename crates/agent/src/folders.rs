@@ -6,11 +6,11 @@ use anyhow::{Context, Result};
 use kedge_client::{Client, Code, Selection, patiently};
 use kedge_core::ids::Hash;
 use tokio::{
-    task::spawn_blocking,
+    task::{JoinHandle, spawn_blocking},
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use crate::volume::{Condition, Files, Installed, Volume};
+use crate::volume::{Condition, Files, Former, Installed, Volume};
 
 /// So that a burst of writes is rendered once.
 const SETTLE: Duration = Duration::from_millis(200);
@@ -25,6 +25,8 @@ pub struct Rendering {
     prefix: String,
     pub folder: PathBuf,
 }
+
+type Removal = JoinHandle<Result<()>>;
 
 pub(crate) enum News<'a> {
     Installed(&'a Installed),
@@ -56,12 +58,13 @@ impl FromStr for Rendering {
 }
 
 impl Rendering {
-    /// Also returns the version from which to watch. `patience` bounds each wait for another renderer.
+    /// Also returns the version from which to watch, and the task that removes the former files.
+    /// `patience` bounds each wait for another renderer.
     pub(crate) async fn render(
         &self,
         client: &Client,
         patience: Option<Duration>,
-    ) -> Result<(Installed, u64)> {
+    ) -> Result<(Installed, u64, Removal)> {
         let cannot = || format!("cannot render {:?}", self.folder);
         let lock = || {
             let Self { folder, prefix } = self.clone();
@@ -90,8 +93,11 @@ impl Rendering {
         let start = self.prefix.rfind('/').map_or(0, |at| at + 1);
         let files = read.secrets.into_iter();
         let files = Files::from_iter(files.map(|it| (it.name[start..].into(), it.value)));
-        let installed = spawn_blocking(move || volume.install(files, source)).await?;
-        Ok((installed.with_context(cannot)?, read.version))
+        let install = move || (volume.install(files, source), volume.other_versions());
+        let ((installed, former), failure) = (spawn_blocking(install).await?, cannot());
+        let remove = || former.and_then(Former::remove_once_unused).context(failure);
+        let removal = spawn_blocking(remove);
+        Ok((installed.with_context(cannot)?, read.version, removal))
     }
 
     /// Renders, and again after each change to the secrets or the folder, until something fails.
@@ -110,8 +116,9 @@ impl Rendering {
         // No change that the folder lacks has waited for longer than since then.
         let mut since = Instant::now();
         let mut app_changes = client.app_changes();
-        let (mut installed, mut version) = self.render(client, None).await?;
+        let (mut installed, mut version, removal) = self.render(client, None).await?;
         tell(News::Installed(&installed));
+        let mut removal = Some(removal);
         let (mut watch, mut is_due, mut is_repair) = (watch?, false, false);
         // The newest change that the watch has shown, and the read after which another renderer came.
         let (mut newest, mut overtaken) = (0, None);
@@ -119,10 +126,14 @@ impl Rendering {
             let starts = watch.starts();
             // The watch misses an app that comes and goes during a render.
             is_due |= std::mem::replace(&mut app_changes, client.app_changes()) != app_changes;
+            if let Some(removal) = removal.take_if(|it| is_due || it.is_finished()) {
+                removal.await??;
+            }
             if is_due {
                 let (began, render) = (Instant::now(), self.render(client, None));
                 let (before, own) = ((version, installed.digest), installed.version.clone());
-                (installed, version) = unless_late(since, render, &mut tell).await?;
+                let next = unless_late(since, render, &mut tell).await?;
+                (installed, version, removal) = (next.0, next.1, Some(next.2));
                 if installed.digest != before.1 {
                     overtaken = None;
                 } else if installed.found.as_ref() != Some(&own) {

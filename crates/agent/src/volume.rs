@@ -34,6 +34,8 @@ const FOLDER_MODE: u32 = 0o750;
 /// The longest name of a file.
 const NAME_MAX: usize = 255;
 const BETWEEN_TRIES: Duration = Duration::from_millis(10);
+/// An `open` that has followed `..data` still needs the former version, and a busy machine can pause it there.
+const FORMER_STAYS_FOR: Duration = Duration::from_millis(500);
 
 pub(crate) type Files = BTreeMap<String, Bytes>;
 
@@ -73,6 +75,9 @@ pub(crate) struct Installed {
     /// A shared lock on the version, which tells other prefixes' renderers that it is in use.
     pub claim: Option<Arc<File>>,
 }
+
+/// The folders of versions that have been replaced.
+pub(crate) struct Former(Vec<PathBuf>);
 
 /// What has become of an installed version.
 #[derive(Clone, Copy, PartialEq)]
@@ -123,7 +128,7 @@ impl Volume {
         })
     }
 
-    /// If it fails, the folder shows all of the old or all of the new.
+    /// If it fails, the folder shows all of the old or all of the new. The old stays among its [other versions](Self::other_versions).
     ///
     /// `source` stands for the secrets' names and versions, and goes into the name of a new version.
     pub fn install(&self, mut files: Files, source: Hash) -> Result<Installed> {
@@ -142,11 +147,12 @@ impl Volume {
         let (is_new, was_empty) = (!holds, !folder.join(CURRENT).exists());
         if is_new {
             // What a killed renderer left may have the room.
-            self.remove_other_versions()?;
+            if !self.has_just_changed() {
+                self.other_versions()?.remove()?;
+            }
             self.replace(&old, &files, &source)?;
         }
         link(folder, &files)?;
-        self.remove_other_versions()?;
         for entry in fs::read_dir(folder)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
             if is_own_link(folder, &name) && !tops.contains(&*name) {
@@ -176,15 +182,21 @@ impl Volume {
         })
     }
 
-    fn remove_other_versions(&self) -> io::Result<()> {
-        let current = fs::read_link(self.folder.join(CURRENT)).ok();
+    /// None of them becomes the current one again, so their removal needs no lock.
+    pub fn other_versions(&self) -> io::Result<Former> {
+        let (current, mut others) = (version_in(&self.folder).ok(), Vec::new());
         for entry in fs::read_dir(&self.folder)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
-            if name.starts_with(VERSION) && current.as_deref() != Some(Path::new(&name)) {
-                fs::remove_dir_all(self.folder.join(name))?;
+            if name.starts_with(VERSION) && current.as_ref() != Some(&name) {
+                others.push(self.folder.join(name));
             }
         }
-        Ok(())
+        Ok(Former(others))
+    }
+
+    fn has_just_changed(&self) -> bool {
+        let linked = (self.folder.join(CURRENT).symlink_metadata()).and_then(|it| it.modified());
+        linked.is_ok_and(|at| at.elapsed().is_ok_and(|age| age < FORMER_STAYS_FOR))
     }
 
     fn replace(&self, old: &Files, files: &Files, source: &str) -> io::Result<()> {
@@ -217,6 +229,23 @@ impl Volume {
         let _ = fs::remove_file(folder.join(NEXT));
         symlink(&version, folder.join(NEXT))?;
         fs::rename(folder.join(NEXT), folder.join(CURRENT))
+    }
+}
+
+impl Former {
+    pub fn remove_once_unused(self) -> io::Result<()> {
+        if !self.0.is_empty() {
+            std::thread::sleep(FORMER_STAYS_FOR);
+        }
+        self.remove()
+    }
+
+    fn remove(self) -> io::Result<()> {
+        (self.0.iter()).try_for_each(|version| match fs::remove_dir_all(version) {
+            // Another renderer has come first.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        })
     }
 }
 
@@ -423,6 +452,7 @@ mod tests {
     fn install(folder: &Path, files: &Files) -> Result<bool> {
         let volume = Volume::lock(folder.into(), "", None)?;
         let installed = volume.install(files.clone(), Hash::of("test", files))?;
+        volume.other_versions()?.remove()?;
         ensure!(installed.left_out.is_none());
         installed.untold().told("service");
         Ok(installed.is_new)
@@ -506,6 +536,20 @@ mod tests {
                 }
             }
         });
+    }
+
+    #[test]
+    fn an_open_that_has_followed_the_link_finds_its_file_for_a_while() {
+        let folder = tempfile::tempdir().unwrap();
+        install(folder.path(), &files(&[("same", "1"), ("other", "1")])).unwrap();
+        let followed = folder.path().join("same").canonicalize().unwrap();
+        let volume = Volume::lock(folder.path().into(), "", None).unwrap();
+        let next = files(&[("same", "1"), ("other", "2")]);
+        volume.install(next, Hash::of_bytes(b"next")).unwrap();
+        let (installed, former) = (Instant::now(), volume.other_versions().unwrap());
+        assert!(followed.exists());
+        former.remove_once_unused().unwrap();
+        assert!(!followed.exists() && installed.elapsed() >= FORMER_STAYS_FOR);
     }
 
     #[test]
