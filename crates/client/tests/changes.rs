@@ -101,6 +101,19 @@ async fn a_job_of_several_requests_does_not_go_on_in_the_next_app() {
 }
 
 #[tokio::test]
+async fn only_the_end_of_the_present_certificate_is_final() {
+    let (cluster, client) = client_of_pay().await;
+    let why = "this certificate has expired; ask for a new one";
+    let expired = Step::Fail(kedge_core::error::Error::new(Code::Forbidden, why));
+    script(&cluster, &[expired.clone(), Step::Serve]);
+    // No task runs between these two, so the read leaves on a connection of the former certificate.
+    (client.set_credential(cluster.credential_of("pay")).await).unwrap();
+    client.get("name").await.unwrap();
+    script(&cluster, &[expired]);
+    assert_eq!(client.get("name").await.unwrap_err().code, Code::Forbidden);
+}
+
+#[tokio::test]
 async fn a_raise_is_known_at_once_even_with_an_older_lease_on_its_way() {
     let cluster = Cluster::begun_at(Format::V6, &["a"]).await;
     cluster.state.lock().format = Format::V6;

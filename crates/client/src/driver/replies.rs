@@ -28,6 +28,8 @@ use crate::{Changes, Error, Written, surroundings::unix_ms};
 const WATCH_BACKLOG: usize = 256;
 /// In between, a node counts a watch's date on by its own timer, which its host can slow.
 const TELL_TIME_EVERY: Duration = Duration::from_secs(15);
+/// How nodes of every release begin that refusal.
+const HAS_EXPIRED: &str = "this certificate has expired";
 
 impl Driver {
     /// Returns whether there may be more to read at once.
@@ -386,10 +388,18 @@ impl Driver {
         }
     }
 
-    fn attempt_failed(&mut self, id: u64, link: LinkId, error: Error, now: Instant) {
+    fn attempt_failed(&mut self, id: u64, link: LinkId, mut error: Error, now: Instant) {
         let Some(call) = self.calls.get_mut(&id) else {
             return;
         };
+        let mut former = self.pool.links.iter_mut().filter(|it| it.outdated);
+        // The end of a certificate that has been replaced says nothing of the present one.
+        if error.message.starts_with(HAS_EXPIRED)
+            && let Some(link) = former.find(|it| it.id == link)
+        {
+            link.retire();
+            error = Error::new(Code::Unavailable, "it is moving to its new certificate");
+        }
         if call.caller.is_none() {
             self.lease.trouble = Some(error.clone());
         }
