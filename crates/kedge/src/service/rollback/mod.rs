@@ -7,7 +7,7 @@ mod plan;
 mod report;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     process::ExitCode,
     time::{Duration, SystemTime},
 };
@@ -15,9 +15,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::{StreamExt as _, TryStreamExt as _, stream};
-use kedge_client::{Client, Code, Condition, Error, History, Kept, Part, Values};
+use kedge_client::{Change, Client, Code, Condition, Error, History, Kept, Part, Values};
 use kedge_core::{
-    query::{CLOCK_SLACK_S, Found, Period, Query},
+    query::{CLOCK_SLACK_S, Found, Period, Query, Turn},
     revise::{COPIES_FOLDER, Past},
     write::{Restore, To},
 };
@@ -60,6 +60,8 @@ impl Rollback {
     pub async fn run(self, client: &Client, json: bool) -> Result<ExitCode> {
         let patience = Patience::new();
         let mut asker = Asker { client, patience };
+        let first_page = || client.list_page(&self.prefix, None, 1);
+        let planned_from = asker.patience.persist(first_page).await?.version;
         let mut plan = asker.plan(&self.prefix, self.to).await?;
         let (shown, writes) = (plan.report(self.to, None), plan.writes().count());
         if !self.dry_run && writes == 0 {
@@ -78,8 +80,18 @@ impl Rollback {
         if plan.blind.is_none() && outcomes.values().all(Result::is_ok) {
             match asker.plan_by_changes(&self.prefix, self.to).await {
                 Ok(left) => plan.add_what_is(left, &mut outcomes),
-                // A large job pushes the earlier changes out by itself. Its writes were conditional.
-                Err(error) if error.code == Code::TooOld => {}
+                // A large job pushes the earlier changes out by itself.
+                Err(error) if error.code == Code::TooOld => {
+                    let since = Period {
+                        after: Some(planned_from),
+                        with_pasts: false,
+                        ..period(&self.prefix, self.to, true)
+                    };
+                    match asker.changed_by_others(since, &outcomes).await {
+                        Ok(changed) => plan.leave_alone(changed, &mut outcomes),
+                        Err(error) => plan.blind = Some(error),
+                    }
+                }
                 Err(error) => plan.blind = Some(error),
             }
         }
@@ -245,14 +257,43 @@ impl Asker<'_> {
         needs_all: bool,
     ) -> Result<BTreeMap<String, Since>, Error> {
         let (mut changes, judge) = (BTreeMap::new(), judge(after_s));
-        let mut period = Period {
-            prefix: prefix.into(),
-            after_s,
-            after: None,
-            needs_all,
-            clock_s: now_s(),
-            with_pasts: true,
+        let note = |change: Change, turn, past| {
+            let earlier = changes.remove(&change.name);
+            let since = judge.since(earlier, (change.version, turn), past);
+            changes.extend(since.map(|it| (change.name, it)));
         };
+        (self.each_change(period(prefix, after_s, needs_all), note)).await?;
+        Ok(changes)
+    }
+
+    /// The secrets that have changed in this period, and not only before or by their own write.
+    async fn changed_by_others(
+        &self,
+        period: Period,
+        outcomes: &Outcomes,
+    ) -> Result<BTreeSet<String>, Error> {
+        let (mut changed, mut touched) = (BTreeSet::new(), BTreeSet::new());
+        let own = |name: &str| outcomes.get(name)?.as_ref().ok().copied();
+        let note = |Change { name, version, .. }, turn: Turn, _| match own(&name) {
+            Some(own) if version <= own => {}
+            // Its own write may have set labels, with a later version.
+            Some(_) if turn.before == Some(turn.after) => _ = touched.insert(name),
+            _ => _ = changed.insert(name),
+        };
+        self.each_change(period, note).await?;
+        for (name, history) in self.histories(touched).await? {
+            let newest = history.revisions.last().map(|it| it.version);
+            changed.extend((newest > own(&name)).then_some(name));
+        }
+        changed.retain(|it| !it.starts_with(COPIES_FOLDER));
+        Ok(changed)
+    }
+
+    async fn each_change(
+        &self,
+        mut period: Period,
+        mut note: impl FnMut(Change, Turn, Option<Past>),
+    ) -> Result<(), Error> {
         loop {
             let ask = || self.client.query(Query::Timeline(period.clone()));
             let Found::Timeline(page) = self.patience.persist(ask).await? else {
@@ -260,17 +301,12 @@ impl Asker<'_> {
             };
             let mut pasts = BTreeMap::from_iter(page.pasts);
             for (change, turn) in page.changes {
-                let earlier = changes.remove(&change.name);
-                let since = judge.since(
-                    earlier,
-                    (change.version, turn),
-                    pasts.remove(&change.version),
-                );
-                changes.extend(since.map(|it| (change.name, it)));
+                let past = pasts.remove(&change.version);
+                note(change, turn, past);
             }
             period.after = page.next;
             if period.after.is_none() {
-                return Ok(changes);
+                return Ok(());
             }
         }
     }
@@ -359,6 +395,17 @@ fn keeps_kind(history: &History, number: u64, is_written: bool) -> bool {
         Some(true) if is_written => labels_for(history, number).is_some(),
         Some(true) => is_binary(history, newest(history)) == Some(true),
         kind => kind.is_some(),
+    }
+}
+
+fn period(prefix: &str, after_s: u32, needs_all: bool) -> Period {
+    Period {
+        prefix: prefix.into(),
+        after_s,
+        after: None,
+        needs_all,
+        clock_s: now_s(),
+        with_pasts: true,
     }
 }
 

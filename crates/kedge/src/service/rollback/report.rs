@@ -65,6 +65,14 @@ impl Plan {
         self.staged.extend(left.staged);
     }
 
+    /// Takes in secrets that others have changed since the plan was begun.
+    pub fn leave_alone(&mut self, changed: BTreeSet<String>, outcomes: &mut Outcomes) {
+        for name in changed {
+            outcomes.insert(name.clone(), Err(Error::new(Code::VersionMismatch, "")));
+            (self.entries.entry(name)).or_insert((Step::Hide, History::default()));
+        }
+    }
+
     /// Without outcomes, it says what would be done.
     pub fn report(&self, time_s: u32, outcomes: Option<&Outcomes>) -> Report {
         let describe = |(name, (step, history)): (&String, &(Step, History))| {
