@@ -54,6 +54,6 @@ def test_a_late_repeat_takes_a_lock_that_has_ended_meanwhile(
     assert [next(changes).deleted, next(changes).deleted] == [False, True]
     changes.close()
     first_date = formatdate(time.time() - 600, usegmt=True)
-    monkeypatch.setattr("kedge._client.formatdate", lambda **_: first_date)
+    monkeypatch.setattr("kedge._doubts.formatdate", lambda **_: first_date)
     client.put(f"{folder}/lock", "new", create=True, ttl=60)
     assert client.get(f"{folder}/lock").text == "new"

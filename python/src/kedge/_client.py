@@ -4,25 +4,24 @@ import base64
 import json
 import os
 import time
-import uuid
 from collections.abc import Generator, Iterable, Sequence
 from contextlib import closing, suppress
 from dataclasses import KW_ONLY, dataclass, field
 from datetime import UTC, datetime
-from email.utils import formatdate
 from functools import partial
 from pathlib import Path
 from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode, urlsplit
 
 from ._addresses import TcpConnection
+from ._doubts import Subject, Writer
 from ._errors import Invalid, TooOld, Unavailable
 from ._exchange import UnixConnection
 from ._keys import Keys
 from ._login import Login
 from ._pages import ahead, overlays
 from ._tls import Connection, FilePath, Files
-from ._transport import App, Transport
+from ._transport import App, Request, Transport
 
 _MAX_BATCH = 1000
 _LONG_PAGE = 20_000
@@ -111,7 +110,8 @@ class Client:
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
-        self.keys = Keys(self._json, self._change)
+        self._writer = Writer(transport)
+        self.keys = Keys(self._json, self._change_key)
 
     @classmethod
     def agent(
@@ -282,28 +282,23 @@ class Client:
         ttl: int | None = None,
     ) -> int:
         """Returns the new version. With `create` the secret must not exist; `ttl` is in seconds."""
-        headers = _write_headers(if_version) | (
-            {"If-None-Match": "*"} if create else {}
-        )
-        body = _bytes(value)
-        _, answer = self._transport.request(
-            "PUT", _secret(name) + _query(ttl=ttl), body, headers
-        )
-        return int(json.loads(answer)["version"])
+        headers = _if_at(if_version) | ({"If-None-Match": "*"} if create else {})
+        put = Request("PUT", _secret(name) + _query(ttl=ttl), _bytes(value), headers)
+        return int(self._writer.write([Subject(name)], put)["version"])
 
     def delete(self, name: str, *, if_version: int | None = None) -> int:
-        _, answer = self._transport.request(
-            "DELETE", _secret(name), None, _write_headers(if_version)
-        )
-        return int(json.loads(answer)["version"])
+        delete = Request("DELETE", _secret(name), None, _if_at(if_version))
+        return int(self._writer.write([Subject(name)], delete)["version"])
 
     def write(self, writes: Iterable[Put | Delete]) -> dict[str, int | None]:
         """Up to 100 secrets and 1 MiB of values. All apply, or none does.
 
         Returns each name's new version, or None for a delete that found nothing.
         """
-        request = {"writes": [_entry(write) for write in writes]}
-        written = self._change("/v1/write", request)["writes"]
+        writes = [*writes]
+        request = _post("/v1/write", {"writes": [_entry(write) for write in writes]})
+        subjects = [Subject(write.name) for write in writes]
+        written = self._writer.write(subjects, request)["writes"]
         return {it["name"]: it["version"] for it in written}
 
     def list(self, prefix: str = "") -> Listing:
@@ -362,9 +357,9 @@ class Client:
             if "name" in event:
                 yield Change(event["name"], event["version"], event["deleted"])
 
-    def _change(self, target: str, request: object) -> Any:
-        body, headers = json.dumps(request).encode(), _write_headers(None)
-        return json.loads(self._transport.request("POST", target, body, headers)[1])
+    def _change_key(self, name: str, change: object) -> Any:
+        request = _post("/v1/keys/" + quote(name, safe=""), change)
+        return self._writer.write([Subject(name, is_key=True)], request)
 
     def _json(
         self,
@@ -414,10 +409,9 @@ def _query(**parameters: str | int | None) -> str:
     return "?" + urlencode(given) if given else ""
 
 
-def _write_headers(if_version: int | None) -> dict[str, str]:
-    condition = {} if if_version is None else {"If-Match": f'"{if_version}"'}
-    return {
-        "Idempotency-Key": str(uuid.uuid4()),
-        "Date": formatdate(usegmt=True),
-        **condition,
-    }
+def _if_at(version: int | None) -> dict[str, str]:
+    return {} if version is None else {"If-Match": f'"{version}"'}
+
+
+def _post(target: str, body: object) -> Request:
+    return Request("POST", target, json.dumps(body).encode())

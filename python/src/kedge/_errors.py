@@ -46,7 +46,7 @@ class Unavailable(KedgeError):
 
 
 class OutcomeUnknown(KedgeError):
-    """The write may have been applied. Repeat it only with its key or a condition."""
+    """The write may have been applied, or may yet be. Make the same call again, before any other write to its names."""
 
 
 _BY_CODE: dict[str, type[KedgeError]] = {

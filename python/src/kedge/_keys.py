@@ -182,7 +182,7 @@ class Keys:
         ]
 
     def _change(self, name: str, **change: object) -> int:
-        return int(self._write("/v1/keys/" + quote(name, safe=""), change)["version"])
+        return int(self._write(name, change)["version"])
 
 
 def _request(use: Use) -> dict[str, object]:

@@ -127,7 +127,7 @@ class Transport:
     ) -> None:
         self._files = files
         # As the last answer named it. Empty at servers before release 0.6.0, which name none.
-        self._app: str | None = None
+        self.app: str | None = None
         self._servers = Servers(urls)
         self._dialer = dialer
         self._headers = headers
@@ -136,7 +136,7 @@ class Transport:
         # Apart, so that hedges can't use up what a retry needs.
         self._budget, self._hedges = PerProcess(Budget), PerProcess(Budget.for_hedges)
         self._upkeeper = threading.Thread()
-        self._is_direct = urls[0].startswith("https://")
+        self.is_direct = urls[0].startswith("https://")
         self._upkept, self._upkeep_pause = time.monotonic(), _FIRST_UPKEEP
 
     def request(
@@ -147,15 +147,14 @@ class Transport:
         headers: Mapping[str, str] | None = None,
         is_later_page: bool = False,
         app: App | None = None,
+        began: float | None = None,
     ) -> tuple[HTTPResponse, bytes]:
-        """A write must carry an idempotency key, since it may be sent more than once."""
+        """A write must carry an idempotency key, since it may be sent more than once. The time-out counts from `began`."""
         if len(target) > _LONGEST_TARGET:
             raise Invalid("a name or a prefix is too long")
         kind, waits = _kind(target, headers), _PAGE_WAITS * is_later_page
         ask = (
-            self._hedged
-            if self._is_direct and target == "/v1/derive"
-            else self._attempt
+            self._hedged if self.is_direct and target == "/v1/derive" else self._attempt
         )
         app = app or App()
         headers = {**id_header(), **_only_for(app.name), **(headers or {})}
@@ -165,19 +164,20 @@ class Transport:
             if kind == "write"
             else partial(ask, request=request)
         )
-        answer = self._retry(attempt, kind, time.monotonic() + self._timeout, waits)
+        deadline = (began or time.monotonic()) + self._timeout
+        answer = self._retry(attempt, kind, deadline, waits)
         app.stays(answer[0].headers.get("Kedge-App"))
-        self._app = app.name or self._app
+        self.app = app.name or self.app
         return answer
 
     def _in_one_app(self, write: Request) -> Callable[[Server, Limit], Answer]:
         """An idempotency key is one app's, so a repeat in another would apply there too."""
-        app, first, in_doubt = self._app, self._certificate(), False
+        app, first, in_doubt = self.app, self._certificate(), False
 
         def attempt(server: Server, limit: Limit) -> Answer:
             nonlocal app, in_doubt
             if app is None:
-                app = self._app = self._app_at(server, limit)
+                app = self.app = self._app_at(server, limit)
             if in_doubt and not app and self._certificate() is not first:
                 raise Forbidden("the new certificate may be another app's")
             repeat = write._replace(headers={**(write.headers or {}), **_only_for(app)})
@@ -332,7 +332,7 @@ class Transport:
         if self._directory:
             self._servers.give(self._directory.urls)
         is_due = time.monotonic() >= self._upkept + self._upkeep_pause
-        if self._is_direct and is_due and not self._upkeeper.is_alive():
+        if self.is_direct and is_due and not self._upkeeper.is_alive():
             self._upkept, self._upkeep_pause = time.monotonic(), _UPKEEP
             # Python starts no thread while it exits.
             with suppress(RuntimeError):
