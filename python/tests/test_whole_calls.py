@@ -181,6 +181,16 @@ def test_a_cached_answer_names_its_app_and_goes_to_no_other(mover, folder, tmp_p
     assert " 403 " in ask(tmp_path, get, ["Kedge-App: other"])
 
 
+def test_a_node_derives_no_key_that_is_meant_for_another_app(direct):
+    def derive(app):
+        body, headers = b'{"path": "db"}', {"Kedge-App": app}
+        return direct._transport.request("POST", "/v1/derive", body, headers)
+
+    assert derive("demo")[0].status == 200
+    with pytest.raises(kedge.Forbidden):
+        derive("other")
+
+
 def test_the_pages_of_a_read_are_one_apps(mover, folder, monkeypatch):
     client, move = mover
     for number in range(20):

@@ -103,6 +103,8 @@ impl Head {
             } else if name.eq_ignore_ascii_case(stamp::HEADER) {
                 let earlier = std::mem::replace(&mut stamp, stamp::parse(value));
                 needs_parts |= earlier.is_some() || stamp.is_none();
+            } else if name.eq_ignore_ascii_case(crate::app::HEADER) {
+                needs_parts = true;
             }
         }
         (hosts == 1 || (hosts == 0 && is_1_0)).then_some(())?;
@@ -335,6 +337,18 @@ mod tests {
         let is_taken = |rest| head(&format!("GET / HTTP/{rest}\r\n\r\n")).is_ok();
         assert!(is_taken("1.0") && is_taken("1.1\r\nhost:"));
         assert!(!is_taken("1.1") && !is_taken("1.1\r\nHost: a\r\nHost: a"));
+    }
+
+    #[test]
+    fn a_derive_keeps_its_headers_if_it_names_its_app() {
+        let parts = |more| {
+            let text = format!("POST /v1/derive HTTP/1.1\r\nHost: k\r\n{more}\r\n");
+            let head = Head::take(&mut text.as_str().into(), Headers::NotOfDerives);
+            head.unwrap().unwrap().parts
+        };
+        assert!(parts("").is_none());
+        let named = parts("Kedge-App: pay\r\n").unwrap();
+        assert_eq!(crate::app::meant(&named.headers), Some("pay"));
     }
 
     #[test]

@@ -65,11 +65,12 @@ impl<'a> Exchange<'a> {
             Err(error) => (Err(Rejection::Error(error)), None),
         };
         let mut exchange = Self::of_derive(client, stamp, trace::id_of(&head.headers));
-        if !matches!(route, Ok(Route::Derive)) {
+        let is_meant = app::check(&head.headers, client.caller.app.as_str());
+        if !matches!(route, Ok(Route::Derive)) || is_meant.is_err() {
             let route = route.and_then(|route| {
                 let date_ms = stamp::date_ms(&head.headers).map_err(Rejection::Error)?;
                 exchange.call = exchange.call.dated(date_ms);
-                app::check(&head.headers, client.caller.app.as_str()).map_err(Rejection::Error)?;
+                is_meant.map_err(Rejection::Error)?;
                 Ok(route)
             });
             exchange.is_head = head.method == Method::HEAD;
