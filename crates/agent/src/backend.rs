@@ -152,9 +152,6 @@ impl Backend {
             (None, Some(first)) => self.client.for_app_of(&first),
             _ => self.client.for_one_app(app),
         };
-        if head.headers.contains_key("idempotency-key") {
-            backend.client = backend.client.with_callers_keys();
-        }
         if let Some(id) = id {
             backend.client = backend.client.with_request_id(id);
         }

@@ -2,7 +2,7 @@
 //! repeat it unasked. So it could apply after their call has succeeded, and undo what came next.
 //!
 //! A sequencer decides one write under each nonce. So before a name's next write, another that does nothing takes that nonce.
-//! Another agent does not know the nonce. There the sequencer refuses the late write, as [`Outcome::Overtaken`].
+//! Another agent does not know the nonce. There the sequencer refuses the late write, as [overtaken](Error::is_overtaken).
 
 use std::{
     collections::HashMap,
@@ -12,7 +12,7 @@ use std::{
 use kedge_client::{
     Action, Client, Code, Condition, Error, KeyChange, Reason, Revise, SharedNonce, Write, Written,
 };
-use kedge_core::{audit::Verb, write::Outcome};
+use kedge_core::audit::Verb;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -154,7 +154,7 @@ impl Doubts {
         };
         let mut written = attempt().await;
         for _ in 1..OVERTAKEN_ATTEMPTS {
-            if !written.as_ref().is_err_and(is_overtaken) {
+            if !written.as_ref().is_err_and(Error::is_overtaken) {
                 break;
             }
             written = match client.renew_lease().await {
@@ -218,10 +218,6 @@ impl Doubts {
             doubts.extend((!nonces.is_empty()).then_some((subject, nonces)));
         }
     }
-}
-
-fn is_overtaken(error: &Error) -> bool {
-    (Outcome::Overtaken.into_result()).is_err_and(|it| it.message == error.message)
 }
 
 impl Open {

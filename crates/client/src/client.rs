@@ -18,7 +18,7 @@ use kedge_core::{
     log::Settings,
     query::{Found, History, Query, Secrets, Selection, Values},
     trace::RequestId,
-    write::{Action, Condition, Write},
+    write::{Action, Condition, Outcome, Write},
 };
 use tokio::{
     sync::{mpsc, oneshot},
@@ -165,13 +165,6 @@ impl Client {
         let mut clone = self.clone();
         clone.asker.is_awaited = Some(Arc::new(waits));
         clone
-    }
-
-    /// A clone for another program that chooses its own idempotency keys.
-    #[doc(hidden)]
-    pub fn with_callers_keys(mut self) -> Self {
-        self.asker.chooses_keys = true;
-        self
     }
 
     /// For writes that carry out another program's call with this hash, whose repeat may take other writes.
@@ -342,8 +335,18 @@ impl Client {
     }
 
     /// Any write. It is applied at most once, however often the client has to retry it.
+    ///
+    /// After [`Code::OutcomeUnknown`], make the same write again. The first then undoes nothing that follows that one.
     pub async fn write(&self, write: Write) -> Result<Written, Error> {
-        self.write_under(write, None).await
+        let (mut job, began) = (self.for_one_app(None), Instant::now());
+        loop {
+            match job.write_under(write.clone(), None).await {
+                // Its caller still waits, so the same write before it was another call's.
+                Err(error) if error.is_overtaken() => job.asker.began = Some(began),
+                written => return written,
+            }
+            job.renew_lease().await?;
+        }
     }
 
     /// Once one write under this nonce is decided, no other that was sent before it can be.
@@ -468,7 +471,8 @@ impl Client {
         }
         let (caller, answer) = oneshot::channel();
         let observed = (self.learnt.observer.get()).map(|it| (it, sightings::subject(&operation)));
-        let call = Command::Call(operation, caller, self.asker.clone(), Instant::now());
+        let began = self.asker.began.unwrap_or_else(Instant::now);
+        let call = Command::Call(operation, caller, self.asker.clone(), began);
         let sent = self.commands.send(call).await;
         sent.map_err(|_| stopped(Code::Unavailable))?;
         let answer = answer.await.map_err(|_| stopped(if_lost))?;
@@ -477,6 +481,14 @@ impl Client {
         }
         (answer.inspect_err(|error| self.session.doubt(error)))
             .map_err(|error| self.session.explain(error))
+    }
+}
+
+impl Error {
+    /// See [`Outcome::Overtaken`]. It is a sequencer's refusal, so no attempt under that write's id applies.
+    #[doc(hidden)]
+    pub fn is_overtaken(&self) -> bool {
+        (Outcome::Overtaken.into_result()).is_err_and(|it| it.message == self.message)
     }
 }
 

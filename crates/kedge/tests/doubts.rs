@@ -257,6 +257,37 @@ fn a_write_that_is_overtaken_is_sent_anew_only_while_its_caller_waits() {
 }
 
 #[test]
+fn the_library_sends_an_overtaken_write_anew_and_a_held_one_is_refused() {
+    let cluster = Cluster::start();
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::from_profile(&profile).unwrap();
+        let create = || Write::new("db", Action::put("leaked"), Condition::Absent);
+        for _ in 0..20 {
+            let version = client.write(create()).await.unwrap().version;
+            assert_eq!(client.get("db").await.unwrap().version, version);
+            client.delete("db").await.unwrap();
+        }
+        // Under one lease the last has the repeat's birth, like an attempt that was held.
+        for turn in 0.. {
+            assert!(turn < 10, "each brought a deleted secret back");
+            client.renew_lease().await.unwrap();
+            client.write(create()).await.unwrap();
+            client
+                .write(always("db", Action::Revise(Revise::Delete(None))))
+                .await
+                .unwrap();
+            if let Err(error) = client.write_under(create(), None).await {
+                assert!(error.is_overtaken(), "{error}");
+                break;
+            }
+            client.delete("db").await.unwrap();
+        }
+        assert_eq!(client.get("db").await.unwrap_err().code, Code::NotFound);
+    });
+}
+
+#[test]
 fn a_late_kms_change_undoes_nothing_that_followed_its_repeat_under_another_id() {
     let (cluster, key) = (Cluster::start(), Action::Key);
     let disable = |id: &str| Write {

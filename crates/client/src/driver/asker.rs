@@ -2,6 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
+use tokio::time::Instant;
+
 use crate::{Code, Error, Reason, RequestId};
 
 #[derive(Clone, Default)]
@@ -11,10 +13,10 @@ pub(crate) struct Asker {
     pub request_id: Option<RequestId>,
     /// Whether its author still waits, if that is another program.
     pub is_awaited: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
-    /// Whether that program chooses its own idempotency keys, and so gives each repeat the same.
-    pub chooses_keys: bool,
     /// A hash of what that program asked for.
     pub call: Option<[u8; 16]>,
+    /// For requests that share one time-out.
+    pub began: Option<Instant>,
     /// For requests that must all be one app's. The first answer sets it.
     pub app: Option<Arc<OnceLock<Arc<str>>>>,
 }

@@ -62,7 +62,6 @@ pub(crate) struct Identified {
     /// Made at the first attempt, and the same for all.
     pub id: Option<WriteId>,
     nonce: Option<SharedNonce>,
-    may_be_repeated: bool,
     call: Option<[u8; 16]>,
     write: Write,
 }
@@ -116,12 +115,10 @@ impl Derive {
 impl Operation {
     pub fn write(write: Write, nonce: Option<SharedNonce>, asker: &Asker) -> Self {
         // † A program that makes its call again can get a new key from its library, as from Python's and AWS's.
-        let has_key_in_hash = write.idempotency_key.is_some()
-            && (asker.chooses_keys || !write.action.repeat_may_differ());
+        let has_key_in_hash = write.idempotency_key.is_some() && !write.action.repeat_may_differ();
         let keyless = || Hash::of("kedge keyless write", &(&write.action, write.condition));
         Self::Write(Box::new(Identified {
             id: None,
-            may_be_repeated: nonce.is_some(),
             call: (asker.call).or_else(|| has_key_in_hash.then(|| keyless().truncated())),
             nonce,
             write,
@@ -224,11 +221,11 @@ impl Operation {
                         .attempted_at(now_ms.filter(|_| tells_time));
                     let shared = write.nonce.as_ref();
                     let nonce = shared.map_or(id.nonce, |it| *it.get_or_init(|| id.nonce));
-                    let may_be_repeated = write.may_be_repeated;
                     WriteId {
                         nonce,
-                        may_be_repeated,
-                        call: write.call.filter(|_| may_be_repeated),
+                        // † Any program may make a write again once its outcome is unknown.
+                        may_be_repeated: true,
+                        call: write.call,
                         ..id
                     }
                 }),

@@ -197,7 +197,7 @@ impl Draft {
                 None if job.id.birth < facts.receipts_since => Outcome::IdTooOld,
                 // † A recovery can lower the head. A receipt at or below the birth could be forgotten unnoticed.
                 None if job.id.birth > self.header.height => Outcome::IdTooOld,
-                None if app.is_some() && self.is_overtaken(job, app_id, facts) => {
+                None if app.is_some() && self.is_overtaken((job, app_id), &receipt, facts) => {
                     Outcome::Overtaken
                 }
                 None => match self.decide(job, app, facts) {

@@ -1,4 +1,4 @@
-//! Writes that their callers may repeat under another id, as Vault's and AWS's clients do after a time-out.
+//! Writes that their callers may repeat under another id, as any program may after a time-out.
 //!
 //! A repeat is sent after its first attempt, and so is decided above that one's birth. Its receipt is therefore
 //! known to every sequencer that still takes the first attempt.
@@ -76,9 +76,13 @@ pub(super) fn request_of(job: &ClientWrite, app: AppId, key: &DigestKey) -> [u8;
 
 impl Draft {
     /// Whether its repeat may have been decided already, and it could undo what has come since.
-    pub(super) fn is_overtaken(&self, job: &ClientWrite, app: AppId, facts: &Facts<'_>) -> bool {
-        let last = (job.id.may_be_repeated)
-            .then(|| self.repeats.0.get(&request_of(job, app, &self.digest_key)));
+    pub(super) fn is_overtaken(
+        &self,
+        (job, app): (&ClientWrite, AppId),
+        receipt: &Receipt,
+        facts: &Facts<'_>,
+    ) -> bool {
+        let last = (job.id.may_be_repeated).then(|| self.repeats.0.get(&receipt.request));
         last.flatten().is_some_and(|last| {
             last.undone_at > job.id.birth
                 || (last.height > job.id.birth && self.has_changed_since(last, job, app, facts))
