@@ -346,7 +346,7 @@ fn a_late_vault_write_undoes_nothing_although_its_repeat_was_built_from_another_
             Action::Revise(configure),
         ),
     ] {
-        let client = client.clone().for_call(call.truncated());
+        let in_call = client.clone().for_call(call.truncated());
         // Under one lease the late one is born before the repeat, like an attempt that was held.
         for turn in 0.. {
             assert!(turn < 10, "each undid a later write");
@@ -362,7 +362,7 @@ fn a_late_vault_write_undoes_nothing_although_its_repeat_was_built_from_another_
             runtime
                 .block_on(client.write(always(&name, Action::put("later"))))
                 .unwrap();
-            let sent = client.write_under(always(&name, late.clone()), Some(Default::default()));
+            let sent = in_call.write_under(always(&name, late.clone()), Some(Default::default()));
             if let Err(error) = runtime.block_on(sent) {
                 assert!(error.message.contains("overtaken"), "{error}");
                 assert_eq!(agent.get(&name).ok(), "later");
