@@ -41,7 +41,10 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [After an outage, an agent with a good certificate answered 403](../bugs/forbidden-after-an-outage.md) | 0.8.0 | current |
 | [Replicas signed certificates that reached nobody](../bugs/certificates-for-nobody.md) | 0.8.0 | current |
+| [A single derive ignored `Kedge-App`](../bugs/a-single-derive-ignored-kedge-app.md) | 0.8.0 | current |
+| [A held write undid what followed its repeat, without an agent](../bugs/a-held-write-undid-a-direct-clients-repeat.md) | 0.8.0 | current |
 | [Only a pong ended a refusal](../bugs/only-a-pong-ended-a-refusal.md) | 0.7.0 | current |
 | [A young client held its requests when its region went](../bugs/a-young-client-without-a-refuge.md) | 0.7.0 | current |
 | [A client that lagged took its region for lost](../bugs/a-lagging-client-hurried.md) | 0.7.0 | current |
