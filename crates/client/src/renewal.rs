@@ -8,13 +8,14 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::error::Code;
+use kedge_core::{error::Code, login::ALIASES_OID};
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::{
     sync::{Notify, mpsc, oneshot},
     time::{Instant, sleep, sleep_until, timeout},
 };
+use x509_parser::oid_registry::Oid;
 
 use crate::{
     Config, Credential, Error, Notary, Profile,
@@ -32,6 +33,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(200);
 /// Between tries while the client has nothing, and so the least between two logins.
 const LONGEST_URGENT_PAUSE: Duration = Duration::from_secs(4);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// The least time between two logins that only look for a group with more rights.
+const CHOICE_PAUSE: Duration = Duration::from_secs(20);
 
 /// What a client's handles share with the task that keeps its certificate.
 #[derive(Default)]
@@ -154,6 +157,16 @@ impl Credential {
         })
     }
 
+    /// Whether its login chose among the elements of a list.
+    fn has_aliases(&self) -> bool {
+        let is_it = |oid: &Oid<'_>| oid.iter().is_some_and(|it| it.eq(ALIASES_OID));
+        (x509_parser::parse_x509_certificate(self.certificate())).is_ok_and(|it| {
+            it.1.subject()
+                .iter_attributes()
+                .any(|it| is_it(it.attr_type()))
+        })
+    }
+
     /// The same key with this certificate, if that is a later renewal of its own.
     pub fn renewed_as(&self, der: &[u8]) -> Option<Self> {
         let new = Self(Self::of(der.to_vec().into(), self.0.key.clone()).0, self.1);
@@ -221,6 +234,7 @@ pub(crate) async fn keep_logged_in(
                 .term()
                 .map_or(LONGEST_PAUSE, |it| it.renewal_after());
         session.note(&credential);
+        let choose_at = credential.has_aliases().then(|| uptime() + CHOICE_PAUSE);
         // Its end is in whole seconds, and counts from before it came.
         let lifetime_ms = credential
             .term()
@@ -246,21 +260,32 @@ pub(crate) async fn keep_logged_in(
         }
         session.lapses_ms.store(lapses_ms, Relaxed);
         session.let_requests_go();
-        await_need(&session, &commands, renew_at).await;
+        await_need(&session, &commands, renew_at, choose_at).await;
     }
 }
 
 /// Until it is time to renew, or the cluster turns the certificate away, as when its issuer's key is withdrawn.
-async fn await_need(session: &Session, commands: &mpsc::WeakSender<Command>, renew_at: Duration) {
-    let left = || renew_at.saturating_sub(uptime());
-    while !left().is_zero() {
-        sleep(left().min(LONGEST_URGENT_PAUSE)).await;
+/// After a refusal it also ends at `choose_at`, since another of its token's groups may now give more.
+async fn await_need(
+    session: &Session,
+    commands: &mpsc::WeakSender<Command>,
+    mut renew_at: Duration,
+    choose_at: Option<Duration>,
+) {
+    let left = |at: Duration| at.saturating_sub(uptime());
+    while !left(renew_at).is_zero() {
+        sleep(left(renew_at).min(LONGEST_URGENT_PAUSE)).await;
         // Tokio's clock stands still while the machine is suspended.
-        let doubt = timeout(left().min(LONGEST_PAUSE), session.doubted.notified()).await;
+        let doubt = timeout(
+            left(renew_at).min(LONGEST_PAUSE),
+            session.doubted.notified(),
+        )
+        .await;
         let Some(commands) = commands.upgrade() else {
             return;
         };
         if doubt.is_ok() {
+            renew_at = choose_at.map_or(renew_at, |it| it.min(renew_at));
             let (caller, answer) = oneshot::channel();
             let _ = commands.send(Command::call(Operation::Ping, caller)).await;
             if matches!(answer.await, Ok(Err(error)) if error.code == Code::Forbidden) {

@@ -43,6 +43,8 @@ pub const HAS_LEEWAY: &str = "with leeway";
 pub const TITLE_OID: [u64; 4] = [2, 5, 4, 12];
 /// X.520's attribute for a pseudonym. It holds the app that a certificate's login has named.
 pub const NAMED_APP_OID: [u64; 4] = [2, 5, 4, 65];
+/// X.520's attribute for a description. It holds a login's [aliases](crate::policy::Chain::aliases).
+pub const ALIASES_OID: [u64; 4] = [2, 5, 4, 13];
 
 /// How long a renewed certificate lasts from format 6. Its client renews within the extra half, so each use leaves it a whole lifetime.
 pub fn with_leeway(lifetime: Duration) -> Duration {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use kedge_core::{
     ids::{AppName, Hash, PublicKey},
-    login::{NAMED_APP_OID, RENEWABLE},
+    login::{ALIASES_OID, NAMED_APP_OID, RENEWABLE},
     policy::{Caller, ClientCa, ClientId, ClientUri, Policy},
 };
 use rustls::{
@@ -18,8 +18,6 @@ use x509_parser::{oid_registry::Oid, parse_x509_certificate, time::ASN1Time, x50
 
 use crate::checked::Remembering;
 
-/// X.520's attribute for a description. It holds a login's [aliases](kedge_core::policy::Chain::aliases).
-pub const ALIASES_OID: [u64; 4] = [2, 5, 4, 13];
 /// Cluster time trails by a second or so, and a certificate may be used as soon as it is issued.
 const EARLY_USE_MS: u64 = 60_000;
 /// Each order of the certificates that share a name is a path to try, on a thread that serves others.

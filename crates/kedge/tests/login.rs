@@ -288,6 +288,22 @@ fn a_keeper_rotates_an_issuers_keys_and_a_withdrawn_keys_clients_log_in_again() 
 }
 
 #[test]
+fn a_running_client_moves_to_the_group_that_still_gives_it_a_right() {
+    let groups = |writer, other| {
+        format!("--map oidc://ci/{writer}/*,app=demo,write --map oidc://ci/{other}/*,app=demo")
+    };
+    let (cluster, key) = with_issuer(&groups("devs", "oncall"));
+    write_token(&cluster, &key, |it| it["repo"] = json!(["devs", "oncall"]));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let profile = Profile::load(cluster.path("ci.toml")).unwrap();
+    let client = runtime.block_on(async { Client::from_profile(&profile).unwrap() });
+    let writes = || runtime.block_on(client.put("name", "value")).is_ok();
+    assert!(writes());
+    trust(&cluster, &groups("oncall", "devs"));
+    wait_until("a new login", writes);
+}
+
+#[test]
 fn a_bundles_own_client_rotates_its_roots() {
     let cluster = Cluster::start();
     let read = |name: &str| fs::read_to_string(cluster.path(name)).unwrap();

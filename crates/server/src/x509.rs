@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use kedge_core::{
     crypto::SecretKey,
     ids::{AppName, Hash, PublicKey},
-    login::{BACKDATE, HAS_LEEWAY, NAMED_APP_OID, RENEWABLE, TITLE_OID, with_leeway},
+    login::{ALIASES_OID, BACKDATE, HAS_LEEWAY, NAMED_APP_OID, RENEWABLE, TITLE_OID, with_leeway},
     policy::{Access, RoleName, bind_uri},
     roots::signer_uri,
     trust::RegistryRoot,
@@ -155,7 +155,7 @@ impl Ca {
         }
         if !online.aliases.is_empty() {
             let text = identity::aliases_as_text(&online.aliases);
-            (params.distinguished_name).push(DnType::from_oid(&identity::ALIASES_OID), text);
+            (params.distinguished_name).push(DnType::from_oid(&ALIASES_OID), text);
         }
         let [organization, unit] = online.grounds.to_subject();
         params

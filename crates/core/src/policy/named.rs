@@ -162,6 +162,11 @@ impl Named {
         (self.keeper.as_ref()).is_some_and(|it| super::pattern::matches(it, &caller.uri()))
     }
 
+    /// From format 8, whether hearing its keeper would change who can be that. A restored listing may have no bond yet.
+    pub fn awaits_keeper(&self) -> bool {
+        self.bond.as_ref().is_none_or(Bond::awaits_keeper)
+    }
+
     /// Whether its keys give way to those of a keeper's file with these dates.
     pub fn is_older_than(&self, as_of_ms: u64, changed_ms: u64) -> bool {
         let last_ms = self.bond.as_ref().map_or(0, |it| it.changed_ms);

@@ -355,9 +355,9 @@ fn bond_for(operator: &Operator, ca: &ClientCa, policy: &Policy) -> Result<Optio
         let log = Registry::connect(operator)?.actions(None)?;
         let mut log = log.iter().filter(|it| it.refusal.is_none());
         // † The admins mean the client that has this name now, and not whom its app's other certifiers give that.
-        if let Some(last) =
-            log.rfind(|it| Certify::instance_in(&it.description, &app) == Some(instance))
-        {
+        let last = log.rfind(|it| Certify::instance_in(&it.description, &app) == Some(instance));
+        let is_there = |key| policy.admins.keys.contains(key) || bond.certifiers.contains(key);
+        if let Some(last) = last.filter(|it| it.signers.iter().any(is_there)) {
             bond.settle_on(&last.signers);
         }
     }

@@ -9,12 +9,13 @@ fn only_the_keepers_own_certifier_can_make_one() {
     let cluster = Cluster::start();
     admin(&cluster, "root replace").ok();
     fs::remove_file(cluster.path("dev/cluster/client-ca.key")).unwrap();
-    for name in ["job", "other"] {
+    let keys = ["job", "other"].map(|name| {
         let made = admin(&cluster, &format!("--json delegate new --out {name}.toml")).ok();
         let made: Value = serde_json::from_str(&made).unwrap();
         let key = made["key"].as_str().unwrap();
         admin(&cluster, &format!("delegate add {key} --certify other")).ok();
-    }
+        key.to_owned()
+    });
     let issue = |by: &str| {
         let line = format!("app issue other --instance keeper --out by-{by}.toml");
         run(&cluster, &format!("{by}.toml"), &line).ok();
@@ -26,6 +27,14 @@ fn only_the_keepers_own_certifier_can_make_one() {
     write_keys(&cluster, &[&new_key()]);
     run(&cluster, "by-other.toml", "publish ci keys.json").fails(7, "can't certify");
     run(&cluster, "by-job.toml", "publish ci keys.json").ok();
+
+    // The last to certify it has left, so the log says nothing of the next.
+    fs::remove_file(cluster.path("by-job.toml")).unwrap();
+    fs::remove_file(cluster.path("by-job.pem")).unwrap();
+    issue("job");
+    admin(&cluster, &format!("delegate remove {}", keys[0])).ok();
+    trust(&cluster, &format!("{MAP} {KEEPER}"));
+    run(&cluster, "by-other.toml", "publish ci keys.json").ok();
 }
 
 #[test]

@@ -66,8 +66,11 @@ impl Settings {
             .ok_or(Self::UNREADABLE)
     }
 
-    pub(crate) fn describe(list: &[Setting]) -> String {
-        let each = list.iter().take(MAX_DESCRIBED).map(|it| format!("; {it}"));
+    pub(crate) fn describe(list: &[Setting], each: impl Fn(&Setting) -> String) -> String {
+        let each = list
+            .iter()
+            .take(MAX_DESCRIBED)
+            .map(|it| format!("; {}", each(it)));
         let more = (list.len() > MAX_DESCRIBED).then(|| "; ...".into());
         let each = String::from_iter(each.chain(more));
         format!("apply a policy (changes: {}){each}", list.len())
@@ -76,6 +79,9 @@ impl Settings {
 
 impl fmt::Display for Settings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&Self::describe(&self.list().unwrap_or_default()))
+        f.write_str(&Self::describe(
+            &self.list().unwrap_or_default(),
+            Setting::to_string,
+        ))
     }
 }

@@ -4,7 +4,7 @@ use kedge_core::{
     format::Format,
     ids::Hash,
     login::Publication,
-    policy::{Bond, ClientCa, PolicyChange, check_anchors},
+    policy::{ClientCa, PolicyChange, check_anchors},
 };
 
 use super::{State, orders::require};
@@ -72,12 +72,12 @@ impl State {
         let is_due = (passes_at_format_5 || self.view.authorize(keeper, self.time_ms).is_ok())
             && named.is_kept_by(keeper)
             && (!binds || policy.check_keeper(listed, keeper).is_ok());
-        named.bond = binds.then(|| policy.bond_of(listed)).flatten();
         let has_other_keys = named.anchors != publication.anchors;
         let is_news = match has_other_keys {
             true => named.is_older_than(publication.as_of_ms, publication.changed_ms),
-            false => named.bond.as_ref().is_some_and(Bond::awaits_keeper),
+            false => binds && named.awaits_keeper(),
         };
+        named.bond = binds.then(|| policy.bond_of(listed)).flatten();
         if let Some(bond) = &mut named.bond {
             bond.settle_on(keeper.chain.forwarded_certifier.as_slice());
         }

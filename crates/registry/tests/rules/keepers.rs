@@ -7,7 +7,7 @@ use kedge_core::{
     login::Publication,
     policy::{Anchors, ClientCa, ClientId, ClientUri, Named},
 };
-use kedge_registry::admin::{Action, Answer, Call};
+use kedge_registry::admin::{Action, Answer, Call, Revocation};
 
 use crate::{mappings::list, orders::create, world::World};
 
@@ -82,6 +82,20 @@ fn a_keeper_stays_with_its_certifier_also_if_it_was_named_before_the_raise() {
         let last = &log.last().unwrap().description;
         assert!(last.starts_with("keeper") && !last.contains("a-long-pattern"));
     }
+}
+
+#[test]
+fn a_keeper_whose_ca_was_revoked_at_the_raise_is_bound_once_it_is_heard() {
+    let mut world = World::at_format(3, Format::V7).with_members(3);
+    world.must(create(&["ops"]));
+    name_keeper(&mut world, 0, 0);
+    let ca = Revocation::ClientCa(world.view().policy.listings().next().unwrap().0);
+    world.must(Action::Revoke(ca.clone()));
+    world.must(Action::RaiseFormat(Format::NEWEST));
+    world.must(Action::Restore(ca));
+    assert!(publish(&mut world, None, 0, (1, 0)));
+    let later = certifier(&mut world, 1);
+    assert!(!publish(&mut world, later, 1, (2, 0)));
 }
 
 #[test]

@@ -65,3 +65,22 @@ fn a_plan_names_the_clients_that_would_change_their_app() {
         ]
     );
 }
+
+#[test]
+fn the_log_has_what_an_order_changed_in_a_long_list() {
+    let mut world = World::serving(3);
+    let many = String::from_iter((0..3000).map(|it| format!(" team-{it}/*=shop")));
+    let mut record_of = |action| {
+        world.must(action);
+        let Answer::Actions(mut log) = world.call(Call::Actions) else {
+            panic!("no log");
+        };
+        log.pop().unwrap().description
+    };
+    assert!(record_of(adding(&format!("{many} a/*=a b/*=b"))).ends_with(" more bytes"));
+    let changes =
+        "for 3002 mappings, with x://c/*,app=c added at place 3002, without x://a/*,app=a";
+    assert!(record_of(applying(&format!("{many} b/*=b c/*=c"))).ends_with(changes));
+    let moves = "with x://c/*,app=c now at place 3001, with x://b/*,app=b now at place 3002";
+    assert!(record_of(adding(&format!("{many} c/*=c b/*=b"))).ends_with(moves));
+}

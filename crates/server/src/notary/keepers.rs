@@ -51,8 +51,7 @@ pub(super) fn judge(
         changed_ms,
     };
     if anchors == named.anchors {
-        let bond = binds.then(|| view.policy.bond_of(listed)).flatten();
-        let settles = bond.is_some_and(|it| it.awaits_keeper());
+        let settles = binds && named.awaits_keeper();
         return Ok(Finding::Listed(settles.then(|| publication.into())));
     }
     if as_of_ms > time_ms + MAX_LEAD_MS {

@@ -31,6 +31,14 @@ impl Planner<'_> {
         );
         self.about(format!("ca {hash}"));
         self.rests_on((now, policy.standings.get(&subject)), changes);
+        self.plan.description = (self.changes_of_mappings(&hash, new.uris.mappings())).map(|it| {
+            let named = new.named.as_ref().map(ToString::to_string);
+            let renewals = if new.renews() { ", with renewals" } else { "" };
+            format!(
+                "trust client CA {hash}{renewals}{}, {it}",
+                named.unwrap_or_default()
+            )
+        });
         self.rests_on_kin(new);
         self.rests_on_apps_passed_over(new);
         (self.plan.topics).extend(self.state.topics_of_keys(new, false));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use kedge_core::{ids::Hash, policy::PolicyChange, view::Change};
 
 use super::{
+    descriptions,
     plan::{Plan, Refusal, Step},
     signed::SignedOrder,
 };
@@ -12,8 +13,6 @@ use crate::{
     admin::{ActionRecord, Delegates},
     state::State,
 };
-
-const MAX_DESCRIPTION_BYTES: usize = 64 << 10;
 
 impl State {
     pub(in crate::state) fn obey(&mut self, signed: SignedOrder) {
@@ -52,8 +51,8 @@ impl State {
         if terms.cuts_clients {
             self.cut_off = self.view.epoch;
         }
-        let mut description = plan.description.unwrap_or_else(|| action.to_string());
-        description.truncate(description.floor_char_boundary(MAX_DESCRIPTION_BYTES));
+        let description = plan.description.unwrap_or_else(|| action.to_string());
+        let description = descriptions::cut(description, self.view.format);
         if plan.refusal.is_none() {
             self.note_topics(&plan.topics);
         }

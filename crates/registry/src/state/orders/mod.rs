@@ -10,6 +10,7 @@ mod apps;
 mod clients;
 mod commit;
 mod custody;
+mod descriptions;
 mod destruction;
 mod judge;
 mod plan;

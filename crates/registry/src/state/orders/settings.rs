@@ -27,7 +27,15 @@ impl Planner<'_> {
                 })?;
             }
         }
-        self.plan.description = Some(Settings::describe(&settings));
+        let describe = |setting: &Setting| {
+            if let Setting::Mappings(ca, new) = setting
+                && let Some(changes) = self.changes_of_mappings(ca, new)
+            {
+                return format!("trust client CA {ca} {changes}");
+            }
+            setting.to_string()
+        };
+        self.plan.description = Some(Settings::describe(&settings, describe));
         let (mut new_apps, mut others) = (Vec::new(), Vec::new());
         for setting in &settings {
             if let Setting::NewApp(name, quota) = setting {
