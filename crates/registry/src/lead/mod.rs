@@ -233,6 +233,10 @@ impl Leader {
             Errand::Order(order)
                 if matches!(order.order.action, Action::ReplaceReplica { .. })
                     && may_have_a_rival(cx.group) => {}
+            // † Those that run on would never ask these witnesses.
+            Errand::Order(order)
+                if matches!(order.order.action, Action::SetWitnesses(_))
+                    && may_have_a_rival(cx.group) => {}
             Errand::Anchor(from, anchor)
                 if state.may_anchor(from, &anchor)
                     && self.time.admits(anchor.lifetimes_from_ms, cx.now) =>

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use kedge_core::{
     branches::Branch,
     format::Format,
-    view::{SPANNED_FROM, SlotState, Storers, View},
+    view::{SlotState, Storers, View},
 };
 
 use super::State;
@@ -18,7 +18,7 @@ use super::State;
 pub(super) fn binds_a_rival(view: &View) -> bool {
     let members = (view.slots.values()).filter(|it| it.state == SlotState::Member);
     let regions = BTreeSet::from_iter(members.map(|it| &it.region));
-    regions.len() >= SPANNED_FROM && !view.policy.excuses_absent
+    regions.len() > 1 && !view.policy.excuses_absent && view.policy.custody.witnesses.is_empty()
 }
 
 impl State {
@@ -28,7 +28,6 @@ impl State {
         let mut unproven = (self.view.branches.0.iter().rev()).take_while(is_unproven);
         unproven.any(|it| it.is_recovery() || !self.descent.is_after_gap)
             && self.view.format >= Format::V7
-            && !self.witnesses().are_in_force()
             && binds_a_rival(&self.view)
     }
 

@@ -129,25 +129,58 @@ fn so_it_is_if_other_old_disks_need_no_member_that_runs() {
     }
 }
 
-#[test]
-fn no_replica_is_replaced_before_two_regions_have_borne_out_its_death() {
-    let mut world = seven_members();
+/// A recovery has declared two replicas dead, and no block has followed.
+fn waits_for_the_first_block(mut world: World, action: Action) {
     world.script(0..7, |it| it.anchors = false);
     (0..5).for_each(|slot| world.kill_replica(slot));
     (2..5).for_each(|slot| world.start_replica(slot));
     world.run(3000);
     let order = world.recovery(|it| it.dead = vec![0, 1]);
     await_done(&mut world, &order);
-    let order = world.draft(Action::ReplaceReplica {
-        slot: 0,
-        platform: kedge_core::ids::NodeId([7; 16]),
-    });
+    let order = world.draft(action);
     let order = world.keys.endorse(order);
     let actions = world.status().actions;
     world.submit(&order, 2);
     assert_eq!(world.status().actions, actions);
     world.script(0..7, |it| it.anchors = true);
-    await_done(&mut world, &order);
+    world.submit(&order, 10);
+    assert_eq!(world.status().actions, actions + 1);
+}
+
+#[test]
+fn no_replica_is_replaced_before_two_regions_have_borne_out_its_death() {
+    waits_for_the_first_block(
+        seven_members(),
+        Action::ReplaceReplica {
+            slot: 0,
+            platform: kedge_core::ids::NodeId([7; 16]),
+        },
+    );
+}
+
+#[test]
+fn nor_are_witnesses_named() {
+    let mut world = seven_members();
+    let ids = [1, 2, 3].map(|it| kedge_core::ids::IncarnationId([it; 32]));
+    let new = |id| (id, kedge_witness::Witness::new(Default::default()));
+    world.witnesses = ids.map(new).into();
+    let named = ids.map(|id| kedge_core::witnesses::Witness {
+        id,
+        address: "host:1".into(),
+    });
+    waits_for_the_first_block(world, Action::SetWitnesses(named.into()));
+}
+
+/// As in the install guide, the first three are of two regions.
+#[test]
+fn after_a_gap_a_region_that_had_most_founders_is_not_waited_for() {
+    let (mut world, later) = (World::with_replicas(5), [2, 4, 5, 6]);
+    world.add_nodes(7);
+    world.stop_nodes(later);
+    world.until(15_000, |it| it.members() == 3);
+    later.into_iter().for_each(|it| drop(world.reboot(it)));
+    world.until(15_000, |it| it.members() == 7);
+    assert_eq!(awaited_after_a_gap(&mut world, &FIRST_REGION), 0);
 }
 
 #[test]
