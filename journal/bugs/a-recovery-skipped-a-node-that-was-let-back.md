@@ -11,8 +11,10 @@
 | Option | Why not |
 |---|---|
 | Promise it only for members of the newest view that is heard | It narrows the guarantee, and nobody can tell beforehand which view that will be |
-| Skip the former members if all present ones have run on | That would spare the common case. But they may have been cut off while the admins accepted their loss, and went on from the very node that is now off |
+| Wait for them even if the present members have run on | I did so first, for fear of admins who had gone on from the very node that is now off. A fault test under load then waited for ever for one revoked node. But a lone member stores no write before a `node remove --accept-loss`, which covers those writes |
 
-**Cost.** If the replicas go back to before a node's removal or revocation, and that machine is gone, `recover` needs `--accept-loss`. It shows no loss if there is none. With witnesses no roll is called.
+So it does without them if most members of the chosen view have run on, and all others, of any known view or its list of leavers, are too few for a write. That is the rule of a cold start. It takes the default minimum for views that nobody shows.
 
-**Tests.** `a_member_of_the_registrys_own_view_may_have_been_let_back`, and the four after it.
+**Cost.** If the replicas go back to before a node's removal or revocation, and that machine is gone, `recover` needs `--accept-loss` once the members have restarted, or if a second node has ever left. It shows no loss if there is none. With witnesses no roll is called.
+
+**Tests.** `a_member_of_the_registrys_own_view_may_have_been_let_back`, and the five after it.

@@ -42,6 +42,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A recovery skipped a node that was let back](../bugs/a-recovery-skipped-a-node-that-was-let-back.md) | 0.8.0 | current |
 | [A lost order said "Done"](../bugs/a-lost-order-said-done.md) | 0.8.0 | current |
 | [A loss was shown as everything](../bugs/a-loss-was-shown-as-everything.md) | 0.8.0 | current |
+| [A loss that nobody agreed to](../bugs/a-loss-that-nobody-agreed-to.md) | 0.8.0 | current |
 | [A late mount ended the roll call](../bugs/a-late-mount-ended-the-roll-call.md) | 0.8.0 | current |
 | [A gap did without members that a rival had used](../bugs/a-gap-did-without-most-members.md) | 0.8.0 | current |
 | [A cut-off leader ended a term](../bugs/a-cut-off-leader-ended-a-term.md) | 0.8.0 | current |

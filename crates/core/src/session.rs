@@ -188,11 +188,14 @@ pub struct Fenced {
     /// As [`Links::was_paused`].
     #[serde(with = "crate::format::since_6")]
     pub was_paused: bool,
-    /// If its store fails to open, and its log can be read.
+    /// If its store fails to open, and its log can be read. Or if its folder is behind its note.
     #[serde(with = "crate::format::since_7")]
     pub highest_stored: Option<crate::log::Highest>,
     #[serde(with = "crate::format::since_7")]
     pub served: Option<Service>,
+    /// The era and the epoch in its note, if its folder is behind that.
+    #[serde(with = "crate::format::since_8")]
+    pub noted: Option<crate::branches::Mark>,
 }
 
 impl Fenced {
@@ -208,6 +211,7 @@ impl Fenced {
             keying: None,
             highest_stored: None,
             served: None,
+            noted: None,
             was_paused: false,
         }
     }

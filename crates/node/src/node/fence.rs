@@ -142,6 +142,7 @@ impl Node {
             stamp,
             disk,
             served,
+            noted: self.progress.lacked_epoch().filter(|_| fence.keeps_all),
             was_paused: self.cx.was_paused(),
             highest_stored: highest_stored.filter(|_| fence.keeps_all && fence.has_keys),
         }));

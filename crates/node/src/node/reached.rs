@@ -6,6 +6,7 @@
 
 use kedge_core::{
     branches::Mark,
+    format::Format,
     log::{ERA_SHIFT, Head, Header, Highest},
 };
 
@@ -25,17 +26,23 @@ pub(super) struct Progress {
     is_news: bool,
     /// Whether the folder is yet to show that it has that block, or has gone on without it.
     is_lacking: bool,
+    /// Whether the cluster's replicas are known to read [`Self::lacked_epoch`]. An empty folder has no view to tell.
+    may_tell_epoch: bool,
 }
 
 /// What a registry that has started cold may have lost, as far as only the note can tell.
 pub(super) enum Shortfall {
     Nothing,
     WritesUpTo(u64),
-    /// An order or a term, so it has gone back for certain.
+    /// An order or a term, for which no other member's word can stand in.
     History,
 }
 
 impl Reached {
+    fn mark(&self) -> Mark {
+        Mark::of_epoch((self.version >> ERA_SHIFT) as u32, self.epoch)
+    }
+
     fn of(header: &Header) -> Self {
         Self {
             term: header.term,
@@ -72,6 +79,10 @@ impl Progress {
         }
     }
 
+    pub fn lacked_epoch(&self) -> Option<Mark> {
+        (self.is_lacking && self.may_tell_epoch).then(|| self.noted.mark())
+    }
+
     pub fn lacked(&self) -> Option<Highest> {
         let Reached { term, version, .. } = self.noted;
         self.is_lacking.then_some(Highest { term, version })
@@ -79,8 +90,9 @@ impl Progress {
 }
 
 impl Node {
-    /// Before its store opens: what [`Self::take_reached`] last gave in an earlier boot.
-    pub fn recall(&mut self, noted: Reached) {
+    /// Before its store opens: what [`Self::take_reached`] last gave in an earlier boot, and the highest format seen.
+    pub fn recall(&mut self, noted: Reached, format: Format) {
+        self.progress.may_tell_epoch = format >= Format::V8;
         (self.progress.noted, self.progress.is_lacking) = (noted, noted != Reached::default());
     }
 
@@ -113,22 +125,25 @@ impl Node {
     pub(super) fn shortfall(&self) -> Shortfall {
         let (view, noted) = (&self.cx.view, self.progress.noted);
         let start = view.branches.on_probation(self.knowledge.stamp.stored);
-        let seen = Mark::of_epoch((noted.version >> ERA_SHIFT) as u32, noted.epoch);
         let is_excused = view.policy.excuses_absent
             || view.policy.custody.witnesses.are_in_force()
             || (self.cx.seat).is_some_and(|it| view.slots[&it].accepts_loss);
-        let is_owed = self.progress.is_lacking && !is_excused && !view.has_left(&seen);
-        let Some((start, last)) = start.zip(view.branches.last()).filter(|_| is_owed) else {
+        let is_owed = self.progress.is_lacking && !is_excused && !view.has_left(&noted.mark());
+        let Some(start) = start.filter(|_| is_owed) else {
             return Shortfall::Nothing;
         };
         // † Its silence holds everything up, as that of a member that is off.
-        if !view.has_been_through(noted.epoch) || noted.term > last.term {
+        if !view.has_been_through(noted.epoch) || noted.term > start.after.term {
             return Shortfall::History;
         }
         // † They may have been acknowledged. As with a log that can't be opened, another member must have them.
-        match noted.version > start.version.least() {
-            true => Shortfall::WritesUpTo(noted.version),
-            false => Shortfall::Nothing,
+        let has_more = noted.version > start.version.least();
+        // † Versions say nothing across terms, and an earlier one's stray tail may have the higher.
+        let has_rivals = (view.branches).ends_a_doubt(noted.term, self.knowledge.stamp.stored);
+        match (has_more, has_rivals) {
+            (false, _) => Shortfall::Nothing,
+            (true, false) => Shortfall::WritesUpTo(noted.version),
+            (true, true) => Shortfall::History,
         }
     }
 }

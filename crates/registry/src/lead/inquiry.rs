@@ -8,6 +8,7 @@ mod dropped;
 mod evidence;
 mod extents;
 mod histories;
+mod minutes;
 mod note;
 mod resuming;
 mod revocations;
@@ -165,6 +166,9 @@ impl Inquiry {
             recovery,
             panel: self.witnesses.panel(state, &recovery.own_view, self.keep),
         };
+        if let Some(minutes) = review.new_minutes() {
+            return Some(minutes);
+        }
         let step = review.next_step();
         let wait = step.as_ref().err();
         (self.note, self.loss) = (
@@ -432,7 +436,9 @@ impl Review<'_> {
         let patience = if is_told { SETTLE } else { SETTLE_FOR_LOSS };
         if !self.inquiry.may_lose {
             let again = match self.recovery.accept_loss {
-                true => " again, since the replica that took that order has restarted",
+                true => {
+                    " again, since the replica that took that order has restarted, or the leader has changed"
+                }
                 false => "",
             };
             Err(format!("{risk}, or run `{}`{again}", self.losing_command()).into())

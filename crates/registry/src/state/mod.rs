@@ -32,6 +32,7 @@ mod silent;
 mod slots;
 mod tenures;
 mod terms;
+mod testimony;
 mod time;
 mod witnessed;
 mod words;
@@ -53,7 +54,7 @@ use kedge_core::{
     carry::CarriedBlock,
     ended::Ending,
     format::{Format, since_2, since_3},
-    ids::{Hash, IncarnationId, NodeId},
+    ids::{Hash, IncarnationId, NodeId, Nonce},
     log::{Head, Header},
     policy::PolicyChange,
     session::{Anchor, Horizon, Stamp},
@@ -65,10 +66,12 @@ use kedge_core::{
 pub(crate) use migration::{MIGRATED_GROUP, raising};
 pub use orders::Rehearsal;
 pub(crate) use orders::{SignedOrder, check_nodes};
+pub(crate) use past::Past;
 use records::{RecordIndex, Volumes};
 pub(crate) use recovery::{Adoption, NewBranch, NewMember, Onset, Recovery, Resumption};
 use serde::{Deserialize, Serialize};
 pub(crate) use terms::Advance;
+pub(crate) use testimony::Testimony;
 pub(crate) use witnessed::{Footing, WitnessStep};
 pub(crate) use words::keep_foreign_revocations;
 
@@ -152,6 +155,9 @@ pub(crate) struct State {
     holders: tenures::Holders,
     #[serde(with = "kedge_core::format::since_8")]
     past: past::Past,
+    /// Empty unless a recovery is under way.
+    #[serde(with = "kedge_core::format::since_8")]
+    pub minutes: testimony::Minutes,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -206,6 +212,11 @@ pub(crate) enum Command {
     SettleEnds(u64),
     /// On probation: a member's block has shown the same.
     VoidTerms(u64, Leap),
+    /// What key nodes have told the recovery of this order.
+    Minutes(
+        Nonce,
+        #[serde(with = "kedge_core::format::since_8")] Vec<Testimony>,
+    ),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -286,6 +297,7 @@ impl State {
             position: Position::default(),
             holders: Default::default(),
             past: past::Past::default(),
+            minutes: Default::default(),
             record_index: RecordIndex::new(),
             history: History::default(),
             expected: RefCell::default(),
@@ -341,10 +353,12 @@ impl State {
                 self.forget_departures();
             }
             Command::Slots(changes) => self.change_slots(changes),
+            Command::Minutes(attempt, said) => self.take_minutes(attempt, said),
             Command::Adopt(adoption) => self.adopt(adoption),
             Command::Resume(resumption) => {
                 self.stored_version = None;
-                self.with_new_numbers(|it| it.resume(*resumption))
+                self.with_new_numbers(|it| it.resume(*resumption));
+                self.close_minutes();
             }
             Command::AuditHeads(heads) => self.anchor_audit_heads(heads),
             Command::Shelved(slot, name) => self.note_shelved(slot, name),

@@ -39,6 +39,22 @@ struct Membership {
 }
 
 impl Past {
+    /// As much as these views tell, for a registry whose own record has gone back.
+    pub fn of_views<'a>(views: impl Iterator<Item = &'a View>) -> Self {
+        let mut past = Self::default();
+        for view in views {
+            past.note(view, u16::MAX);
+            for (node, _) in &view.vacated {
+                past.members.entry(*node).or_insert(Membership {
+                    fewest: NO_LONE_MEMBER,
+                    region: None,
+                    is_unbound: true,
+                });
+            }
+        }
+        past
+    }
+
     /// Whether each write of this history, and of any that has left it, was stored by a node that `has_run_on`.
     pub fn vouches(&self, has_run_on: impl Fn(&NodeId) -> bool) -> bool {
         !self.has_holes && are_too_few(self.others(&has_run_on))
@@ -52,7 +68,7 @@ impl Past {
         let is_bound = |it: &Membership| {
             region.is_some() && it.region.as_ref() == region && it.fewest >= NO_LONE_MEMBER
         };
-        // † Or unless its disks are from a time with fewer regions, or with the standing excuse.
+        // † Or unless its disks are from a time with one region, witnesses or the standing excuse.
         let unbound = others().filter(|it| it.is_unbound);
         !self.has_holes && others().all(is_bound) && are_too_few(unbound)
     }

@@ -50,6 +50,7 @@ impl Command {
             | Self::Shelved(..)
             | Self::Roots(_)
             | Self::Object(..)
+            | Self::Minutes(..)
             | Self::PassOver(..) => rare(false),
             // † Its entry in the admin log counts as an order's.
             Self::Publish(_) => rare(true),

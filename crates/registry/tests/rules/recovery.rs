@@ -1,5 +1,6 @@
 mod absent;
 mod claims;
+mod minutes;
 
 use kedge_core::{
     genesis::Genesis, log::Header, session::TermEnd, status::Refusal, trust::Endorsed,

@@ -48,7 +48,7 @@ fn step_while_they_run(status: &Status, awaited: &[NodeId], may_go: bool) -> Str
     let wait = match refusals.find(|it| matches!(it, Refusal::Opening | Refusal::Disk(_))) {
         Some(_) => "wait until each has opened its store, or mend a disk that hangs or fails",
         None => {
-            "wait until each has answered and handed its stored writes over, or mend its links to the other key nodes"
+            "wait until each has answered and handed its stored writes over, or mend its links to the other key nodes; if its log asks for its volume, mount that, or delete its note if the disk is gone"
         }
     };
     let ids = String::from_iter(awaited.iter().map(|it| format!(" {it:.12}")));

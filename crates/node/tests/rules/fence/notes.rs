@@ -1,6 +1,7 @@
 //! What a node says for a folder that is behind its note.
 
 use kedge_core::{
+    format::Format,
     log::{Header, Highest},
     policy::PolicyChange,
     session::{Links, ToRegistry},
@@ -30,12 +31,19 @@ fn behind_by(ahead: [u64; 3]) -> Script {
     let Header { term, version, .. } = script.header;
     assert_eq!(noted, [term, version, script.view.epoch]);
     script.reboot();
-    (script.node).recall(Reached::from([0, 1, 2].map(|it| noted[it] + ahead[it])));
+    (script.node).recall(
+        Reached::from([0, 1, 2].map(|it| noted[it] + ahead[it])),
+        Format::NEWEST,
+    );
     script
 }
 
 fn answer_to_the_roll(script: &mut Script) -> Option<Links> {
     script.start_cold(1 << 24);
+    last_answer(script)
+}
+
+fn last_answer(script: &mut Script) -> Option<Links> {
     script.stamp.sequencer = None;
     for _ in 0..5 {
         script.confirm();
@@ -61,7 +69,7 @@ fn it_answers_a_roll_call_only_for_what_the_registry_has() {
     assert_eq!(told([0, 0, 0]), Some((false, None)));
     assert_eq!(told([0, 5, 0]), Some((true, Some(5))));
     assert_eq!(told([0, 0, 100]), None);
-    assert_eq!(told([1 << 30, 0, 0]), None);
+    assert_eq!(told([1, 5, 0]), None);
 }
 
 #[test]
@@ -88,5 +96,26 @@ fn a_recovery_is_told_what_the_folder_lacks() {
     let (term, version) = (script.header.term, script.header.version + 5);
     let fenced = script.fence();
     assert!(fenced.disk.is_some());
+    assert_eq!(fenced.noted.map(|it| it.epoch), Some(script.header.floor));
     assert_eq!(fenced.highest_stored, Some(Highest { term, version }));
+}
+
+#[test]
+fn nor_for_a_term_whose_start_the_registry_may_not_have_committed() {
+    for is_unsure in [false, true] {
+        let mut script = behind_by([1, 5, 0]);
+        let earlier = script.stamp.term;
+        script.stamp.term += 1;
+        script.start_cold(1 << 24);
+        script.view.branches.0[0].unsure_term = is_unsure.then_some(earlier);
+        assert_eq!(last_answer(&mut script).is_none(), is_unsure);
+    }
+}
+
+/// See docs/reference/known-issues.md.
+#[test]
+#[should_panic(expected = "the roll call waits for it")]
+fn known_issue_a_lost_disk_with_a_write_in_flight_holds_up_a_cold_start() {
+    let links = answer_to_the_roll(&mut behind_by([0, 1, 0])).unwrap();
+    assert!(!links.is_unchecked, "the roll call waits for it");
 }

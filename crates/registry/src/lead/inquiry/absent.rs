@@ -2,13 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use kedge_core::{ids::NodeId, log::Header, view::View};
+use kedge_core::{branches::Mark, ids::NodeId, log::Header, view::View};
 
 use super::{
     Review,
     histories::{Choice, MAX_NAMED, has_passed},
 };
-use crate::roll::{self, Answer};
+use crate::{
+    roll::{self, Answer},
+    state::Past,
+};
 
 impl Review<'_> {
     /// † A majority that has restarted may be on old disks, and only the members that are off could tell.
@@ -23,12 +26,12 @@ impl Review<'_> {
         }
         let mut awaited = roll::unheard(choice.view, self.cx.state(), |node| {
             let unbroken = self
-                .answer_of(node, tip)?
+                .answer_of(node, choice, tip)?
                 .unbroken
                 .filter(|_| !has_forgotten);
             Some(Answer { unbroken })
         });
-        if has_forgotten {
+        if has_forgotten && !self.is_known_to_be_last(choice, tip) {
             let others = self.members_elsewhere(choice).into_iter();
             awaited.extend(others.filter(|it| !self.has_stayed_out(it, choice, tip)));
         }
@@ -51,12 +54,28 @@ impl Review<'_> {
         })
     }
 
+    /// † Whether members that have run on since the chosen view would know of any write that others have stored.
+    fn is_known_to_be_last(&self, choice: &Choice, tip: &Header) -> bool {
+        let has_run_on = |node: &NodeId| {
+            let process = self.answer_of(node, choice, tip).and_then(|it| it.unbroken);
+            process.is_some_and(|it| choice.view.seat_of(&it).is_some())
+        };
+        let members = || roll::members(choice.view);
+        let rosters = &self.recovery.order.rosters;
+        2 * members().filter(|it| has_run_on(&it.node)).count() > members().count()
+            && rosters.members_after(choice.view).next().is_none()
+            && Past::of_views(self.known_views()).vouches(has_run_on)
+    }
+
+    fn known_views(&self) -> impl Iterator<Item = &View> {
+        let shown = self.panel.views.iter().map(|it| &*it.view);
+        shown.chain([&*self.recovery.own_view])
+    }
+
     /// † The unrevoked members of every other view that is known. The chosen one may be from a time when they were
     /// out, and they may have been let back since.
     fn members_elsewhere(&self, choice: &Choice) -> BTreeSet<NodeId> {
-        let shown = self.panel.views.iter().map(|it| &*it.view);
-        let views = shown.chain([&*self.recovery.own_view]);
-        let mut all = BTreeSet::from_iter(views.flat_map(unrevoked_members));
+        let mut all = BTreeSet::from_iter(self.known_views().flat_map(unrevoked_members));
         all.extend(self.recovery.order.rosters.members_after(choice.view));
         unrevoked_members(choice.view).for_each(|it| _ = all.remove(&it));
         all
@@ -67,10 +86,10 @@ impl Review<'_> {
         let witnesses = &self.inquiry.witnesses;
         let disk = (self.panel.witnesses.get(node)).and_then(|it| it.disk.as_ref());
         if disk.is_some() {
-            return self.answer_of(node, tip).is_some();
+            return self.answer_of(node, choice, tip).is_some();
         }
         let mut shown = witnesses.views_shown_by(node).peekable();
-        self.answer_of(node, tip).is_some()
+        self.answer_of(node, choice, tip).is_some()
             || (shown.peek().is_some() && shown.all(|it| has_passed(choice.view, it.era, it.epoch)))
             || witnesses.leavers.contains_key(node)
     }
@@ -78,24 +97,28 @@ impl Review<'_> {
     fn has_gone_back(&self, choice: &Choice) -> bool {
         let (state, own) = (self.cx.state(), self.recovery.own_stamp);
         let epoch = choice.view.epoch;
+        let mut signers_members =
+            (self.recovery.order.rosters).members_after(&self.recovery.own_view);
         state.blank
             || state.is_disputed()
-            || (self
-                .recovery
-                .order
-                .rosters
-                .members_after(&self.recovery.own_view)
-                .next())
-            .is_some()
+            || signers_members.next().is_some()
             || !(self.recovery.own_view.has_been_through(epoch) || state.has_words_through(epoch))
             || (self.panel.stamps()).any(|it| (it.era, it.head.height) > (own.era, own.head.height))
     }
 
-    fn answer_of(&self, node: &NodeId, tip: &Header) -> Option<Answer> {
+    fn answer_of(&self, node: &NodeId, choice: &Choice, tip: &Header) -> Option<Answer> {
         let Some(it) = self.panel.witnesses.get(node) else {
             let is_stranger = self.panel.strangers.iter().any(|it| it.0.node == *node);
             return is_stranger.then(Answer::default);
         };
+        let is_kept = |seen: Mark| {
+            has_passed(choice.view, seen.era, seen.epoch)
+                || self.cx.state().has_words_through(seen.epoch)
+        };
+        // † The volume that it lacks may have the only copy of an order.
+        if !it.noted.is_none_or(is_kept) {
+            return None;
+        }
         // A registry that was in dispute already seats new boots without any probation.
         let own = it.view.and_then(|hash| self.panel.view(&hash));
         let has_served = own.is_some_and(|view| view.seat_of(&it.id).is_some());

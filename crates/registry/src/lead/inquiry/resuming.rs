@@ -121,6 +121,7 @@ impl Review<'_> {
             // Status names only the first, and this one has a remedy that may end the next.
             self.risk_of_a_shut_disk(choice),
             self.risk_of_rivals(choice),
+            self.risk_of_an_unrepeated_view(choice),
             self.risk_of_a_leaver(&verdict),
             risk_of_loss(&verdict, tip),
             doubt.or(doubt_of_copies),
@@ -207,10 +208,12 @@ impl Review<'_> {
             let is_named = self.inquiry.keep.is_some() && self.panel.witnesses.contains_key(node);
             !is_revoked(&state.view, node) && (!is_stranger || is_named)
         };
-        (all.map(|(&node, &seen)| (node, seen))).filter(has_say)
+        (all.map(|(&node, &seen)| (node, seen))
+            .chain(self.recalled()))
+        .filter(has_say)
     }
 
-    fn leavers(&self) -> impl Iterator<Item = (NodeId, Mark)> {
+    pub(super) fn leavers(&self) -> impl Iterator<Item = (NodeId, Mark)> {
         let has_say = |(node, seen): &(NodeId, Mark)| {
             !is_revoked(&self.cx.state().view, node)
                 && self.panel.judge.relate(node, seen) != Relation::GivenUp
@@ -222,6 +225,13 @@ impl Review<'_> {
             .clone()
             .into_iter()
             .filter(has_say)
+    }
+
+    /// In more than the registry's own words.
+    pub(super) fn has_answered(&self, node: &NodeId) -> bool {
+        self.panel.witnesses.contains_key(node)
+            || self.panel.strangers.iter().any(|it| it.0.node == *node)
+            || self.leavers().any(|it| it.0 == *node)
     }
 
     /// Only says who has the block that is lacking.
@@ -348,17 +358,12 @@ impl Review<'_> {
         let views = [&state.view, &self.recovery.own_view];
         let objections = (state.descent.objections.clone().into_iter())
             .filter(|(node, _)| views.iter().all(|it| is_revoked(it, node)));
-        let is_heard = |node: &NodeId| {
-            self.panel.witnesses.contains_key(node)
-                || self.panel.strangers.iter().any(|it| it.0.node == *node)
-                || self.leavers().any(|it| it.0 == *node)
-        };
         // A history that has been through that view has revoked the node again.
         let mut nodes = (objections.chain(self.inquiry.witnesses.all_appellants(state)))
             .filter(|(_, seen)| !has_passed(choice.view, seen.era, seen.epoch))
             .filter(|(node, seen)| self.panel.judge.relate(node, seen) != Relation::GivenUp)
             .map(|it| it.0);
-        let node = nodes.find(|it| !is_heard(it))?;
+        let node = nodes.find(|it| !self.has_answered(it))?;
         Some(format!(
             "node {node} remembers more than the registry, but it is revoked here, or its issuer or release is: \
              if you trust it, undo that revocation and restart it"

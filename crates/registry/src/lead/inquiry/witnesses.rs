@@ -53,6 +53,7 @@ pub(super) struct Witness {
     pub keying: Option<Keying>,
     pub was_paused: bool,
     pub highest_stored: Option<Highest>,
+    pub noted: Option<Mark>,
     served: Option<Service>,
 }
 
@@ -122,6 +123,7 @@ impl Witnesses {
             keying: fenced.keying,
             was_paused: fenced.was_paused,
             highest_stored: fenced.highest_stored,
+            noted: fenced.noted,
             served: fenced.served,
         };
         let known = self.all.get(&node);
@@ -213,6 +215,10 @@ impl Witnesses {
         self.appellants.clone().into_iter().chain(earlier)
     }
 
+    pub fn has_fenced(&self, node: &NodeId) -> bool {
+        self.all.contains_key(node)
+    }
+
     /// Its own and its proof's, whether or not it has a say.
     pub fn views_shown_by(&self, node: &NodeId) -> impl Iterator<Item = Mark> {
         let own = self.all.get(node).and_then(|it| it.view);
@@ -289,13 +295,34 @@ impl Witness {
         let saved = own.map(|it| (it.mark(), &it.policy.successions[..]));
         let noted = (self.keying.as_ref()).map(|it| (it.given_at, &it.successions[..]));
         let applied = self.applied().map(Mark::of_block);
-        let applied = applied.map(|seen| own.map_or(seen, |it| it.place(seen)));
-        let by_note = |seen| self.keying.as_ref().map_or(seen, |it| it.place(seen));
-        let applied = applied.map(|seen| (by_note(seen), &[][..]));
+        let applied = applied.map(|seen| (self.place(own, seen), &[][..]));
         let mut marks = [saved, noted, applied].into_iter().flatten();
-        // † A node that has lost its view may have served since, too.
-        let date = judge.later_service(own, self.served);
+        let date = self.date(own, judge);
         marks.any(|(seen, line)| judge.is_stranger(&self.node, &seen.dated(date), line))
+    }
+
+    /// † A node that has lost its view may have served since, too.
+    fn date(&self, own: Option<&View>, judge: &View) -> Option<u64> {
+        judge.later_service(own, self.served)
+    }
+
+    fn place(&self, own: Option<&View>, seen: Mark) -> Mark {
+        let seen = own.map_or(seen, |it| it.place(seen));
+        self.keying.as_ref().map_or(seen, |it| it.place(seen))
+    }
+
+    /// Its view, and the last anchored blocks that it has and has heard of, each as it would object with it.
+    pub fn memories(&self, own: Option<&View>, judge: &View) -> impl Iterator<Item = Mark> {
+        let blocks = [
+            self.applied().map(Mark::of_block),
+            self.stamp.map(|it| it.mark()),
+        ];
+        let blocks = blocks.into_iter().flatten().filter(|it| !it.is_of_view());
+        let date = self.date(own, judge);
+        (blocks
+            .map(move |it| self.place(own, it))
+            .chain(own.map(View::mark)))
+        .map(move |it| it.dated(date))
     }
 
     pub fn applied(&self) -> Option<&Header> {

@@ -193,3 +193,36 @@ fn one_that_has_stayed_out_answers_without_getting_back_in() {
         assert!(!is_revoked || world.slot(3).is_none());
     }
 }
+
+#[test]
+fn members_that_have_run_on_answer_for_one_former_member_but_not_for_two() {
+    for gone in [1, 2] {
+        let mut world = written(Format::NEWEST, 3 + gone);
+        let old = disks(&world);
+        for node in 3..3 + gone {
+            world.must(Action::Revoke(Revocation::Node(world.nodes[node].id())));
+        }
+        world.stop_nodes(3..3 + gone);
+        write_up_to(&mut world, 20);
+        restart_from(&mut world, old);
+        let order = world.recovery(|_| {});
+        match gone {
+            1 => await_done(&mut world, &order),
+            _ => stays_pending(&mut world, &order, "members that have not answered"),
+        }
+    }
+}
+
+#[test]
+fn a_folder_whose_note_names_a_later_order_is_no_answer() {
+    let mut world = written(Format::NEWEST, 3);
+    let (mut old, same) = (snapshot(&world), world.view().mark());
+    world.must(create(&["later"]));
+    world.nodes[2].script.noted = Some(world.view().mark());
+    old.registry = vec![Vec::new(); 5];
+    let order = recover_from(&mut world, &old, 0..3);
+    let start = format!("start {:.8}", world.nodes[2].id());
+    stays_pending(&mut world, &order, &start);
+    world.nodes[2].script.noted = Some(same);
+    await_done(&mut world, &order);
+}

@@ -66,6 +66,7 @@ pub struct Script {
     pub tail_version: Option<u64>,
     pub answers_roll_calls: bool,
     pub marked_epoch: u64,
+    pub noted: Option<Mark>,
     pub saved_epoch: u64,
 }
 
@@ -118,6 +119,7 @@ impl Default for Script {
             tail_version: None,
             answers_roll_calls: true,
             marked_epoch: 0,
+            noted: None,
             saved_epoch: 0,
         }
     }
@@ -409,6 +411,7 @@ impl Node {
             disk: (!self.boot.keys.is_empty() && self.script.opens).then_some(disk),
             highest_stored: None,
             served: None,
+            noted: self.script.noted,
             was_paused: false,
         }))
     }
