@@ -240,6 +240,8 @@ impl Stage {
                 .map(|it| self.world.processes[it].machine),
         );
         nodes.shuffle(&mut self.world.rng);
+        // Admins who change sides by lot can do so past any deadline.
+        nodes.sort_by_key(|it| self.office.incident.defeated.contains(it));
         let side =
             |machine: &MachineId| Some((*machine, self.world.admins_on_sound_disk(*machine)?));
         // To stop the named nodes one by one would leave no data.
