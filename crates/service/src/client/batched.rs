@@ -12,7 +12,10 @@ use kedge_core::{
 use kedge_node::Permit;
 use tokio::time::{Instant, sleep};
 
-use super::Client;
+use super::{
+    Client,
+    reads::{Unshown, ask},
+};
 use crate::{call::Call, ticket::Ticket, turns};
 
 /// Each reads only what has changed since the one before.
@@ -37,7 +40,7 @@ impl Client {
     /// All under one confirm: during a second, more batches would come.
     pub(super) async fn batched(
         &self,
-        ticket: &Ticket,
+        (ticket, unshown): (&Ticket, &mut Unshown),
         selection: &Selection,
         after: u64,
         call: Call,
@@ -48,7 +51,7 @@ impl Client {
             let (names, _) = self
                 .outdated(selection, (after, u64::MAX), &read_at)
                 .await?;
-            let page = self.page_of(ticket, &names, call).await?;
+            let page = self.page_of((ticket, unshown), &names, call).await?;
             let is_whole = page.next.is_none();
             all.version = page.version;
             read_at.extend(names.into_iter().map(|name| (name, page.version)));
@@ -56,7 +59,7 @@ impl Client {
             if !is_whole || !fits(&all) {
                 return Err(unsettled());
             }
-            self.await_history(all.version, call).await?;
+            self.await_history(all.version, call.deadline()).await?;
             let (missed, deleted) = self
                 .outdated(selection, (after, all.version), &read_at)
                 .await?;
@@ -81,17 +84,17 @@ impl Client {
     /// Answers [`Query::Changed`]. Its pages do not depend on later writes, as long as those leave the older values.
     pub(super) async fn changed(
         &self,
-        ticket: &Ticket,
+        (ticket, unshown): (&Ticket, &mut Unshown),
         selection: &Selection,
         (after, last): (u64, u64),
         call: Call,
     ) -> Result<Found, Error> {
         self.owe_reads(selection.names.len() + selection.prefixes.len());
-        let newest = self.page_of(ticket, &[], call).await?.version;
+        let newest = self.page_of((ticket, unshown), &[], call).await?.version;
         if !(after..=newest).contains(&last) {
             return Err(unsettled());
         }
-        self.await_history(last, call).await?;
+        self.await_history(last, call.deadline()).await?;
         let (mut changes, mut has_more) = (Changes::new(), false);
         self.scan(selection, (after, last), |all, _| {
             note(&mut changes, all);
@@ -114,7 +117,10 @@ impl Client {
             };
             let found = match deleted {
                 true => None,
-                false => match self.read(ticket, &*name, get, |it| it.1.len(), call).await {
+                false => match self
+                    .read_part((ticket, unshown), &*name, get, |it| it.1.len(), call)
+                    .await
+                {
                     Ok((version, value)) => Some(Named {
                         name: name.clone(),
                         version,
@@ -122,7 +128,7 @@ impl Client {
                     }),
                     Err(error) if error.code == Code::NotFound => {
                         let mut later = self
-                            .page_of(ticket, std::slice::from_ref(&name), call)
+                            .page_of((ticket, unshown), std::slice::from_ref(&name), call)
                             .await?;
                         // † The client must learn that its pages are not all of one moment.
                         page.version = page.version.max(later.version);
@@ -148,19 +154,22 @@ impl Client {
 
     async fn page_of(
         &self,
-        ticket: &Ticket,
+        answer: (&Ticket, &mut Unshown),
         names: &[String],
         call: Call,
     ) -> Result<Secrets, Error> {
         let asked = Query::Secrets(Selection::names(names));
-        match self.query_store(ticket, &asked, call).await? {
+        match self
+            .read_part(answer, &asked, ask, Found::weight, call)
+            .await?
+        {
             Found::Secrets(page) => Ok(page),
             _ => unreachable!("the store matches answers to queries"),
         }
     }
 
-    async fn await_history(&self, version: u64, call: Call) -> Result<(), Error> {
-        while Instant::now() < call.deadline() {
+    pub(super) async fn await_history(&self, version: u64, until: Instant) -> Result<(), Error> {
+        while Instant::now() < until {
             if self.lane.service.history.through() >= version {
                 return Ok(());
             }

@@ -4,6 +4,7 @@ use std::{
     borrow::Borrow as _,
     ops::ControlFlow::{self, Break, Continue},
     sync::atomic::Ordering::Relaxed,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use kedge_core::{
     trace::Phase,
 };
 use kedge_node::{Lent, Lookup, Permit};
+use tokio::time::{Instant, timeout_at};
 
 use super::{
     Answer, Client, Unread,
@@ -42,6 +44,32 @@ const LISTED_BYTES: usize = 96;
 /// The weight of the largest page of secrets, or of a history.
 const LARGEST_FOUND_BYTES: usize =
     limits::MAX_ANSWER_BYTES + limits::MAX_PAGE * (1024 + limits::MAX_NAME_BYTES);
+/// How long a page waits to learn whether a later block has touched it.
+const HISTORY_PATIENCE: Duration = Duration::from_millis(50);
+
+/// The permits of one answer's reads. It awaits their marks together at its end, since under steady writes each
+/// read would find a newer block to wait for.
+#[derive(Default)]
+pub(super) struct Unshown(Vec<Permit>);
+
+/// What was read, the permit that says when it may be shown, and the memory of a read from the disk.
+type Taken<T> = (Result<T, Error>, Permit, Option<Held>);
+
+impl Unshown {
+    fn add(&mut self, permit: Permit) {
+        // † Any of an answer's reads may be the one that has seen an unmarked block.
+        if !permit.is_marked() {
+            self.0.push(permit);
+        }
+    }
+
+    pub async fn once_marked<T>(self, found: Result<T, Error>, call: Call) -> Result<T, Error> {
+        for permit in &self.0 {
+            marked(permit, call).await?;
+        }
+        found
+    }
+}
 
 impl Client {
     pub(super) async fn get(
@@ -81,15 +109,12 @@ impl Client {
         limits::check_name_part(after.unwrap_or_default())?;
         let limit = limit as usize;
         limits::check_page_limit(limit)?;
-        let reads = |names: usize| names.min(limits::MAX_PAGE).div_ceil(NAMES_A_READ);
         let lookup = || Lookup::List {
             prefix: prefix.into(),
             after: after.map(String::from),
             limit: limit as u32,
         };
         let source = self.source(reads(limit), lookup, call, None).await?;
-        let (mut secrets, mut bytes, mut version) = (Vec::new(), 0, None);
-        let mut next = after.map(String::from);
         turns::pause().await;
         // All of it at once: pages that took memory as they grew would each run out before their end.
         let names = limit * limits::MAX_NAME_BYTES;
@@ -106,24 +131,34 @@ impl Client {
                 return Ok((page, held));
             }
         };
-        loop {
+        let mut unshown = Unshown::default();
+        let page = self.list_parts(&ticket, (prefix, after, limit), &mut unshown, call);
+        let page = page.await;
+        let page = unshown.once_marked(page, call).await?;
+        self.record(Event::List { prefix });
+        Ok((page, held))
+    }
+
+    async fn list_parts(
+        &self,
+        ticket: &Ticket,
+        (prefix, after, limit): (&str, Option<&str>, usize),
+        unshown: &mut Unshown,
+        call: Call,
+    ) -> Result<Page, Error> {
+        let (mut secrets, mut bytes, mut first) = (Vec::new(), 0, None);
+        let mut next = after.map(String::from);
+        let version = loop {
             let permit = ticket.permit().await?.dated(call.clock_ms());
             let room = limit - secrets.len();
             let part = room.min(limits::MAX_PAGE);
             let part = permit.list(&self.caller, prefix, next.as_deref(), part);
-            let part = once_marked(&permit, part).await?;
-            let version = *version.get_or_insert(part.version);
+            unshown.add(permit);
+            let part = part?;
+            let version = *first.get_or_insert(part.version);
             // A page is of one moment, so it ends before a part that may show a later change.
-            if part.version != version && !self.is_unchanged(prefix, version, part.version) {
-                self.record(Event::List { prefix });
-                return Ok((
-                    Page {
-                        secrets,
-                        next,
-                        version,
-                    },
-                    held,
-                ));
+            if part.version != version && !self.is_unchanged(prefix, version, part.version).await {
+                break version;
             }
             let parts_bytes = part
                 .secrets
@@ -138,20 +173,22 @@ impl Client {
             let is_short = limit - secrets.len() + limits::MAX_PAGE > room;
             let charge = || self.spend_reads(reads(limit - secrets.len()));
             if next.is_none() || is_full || is_short || charge().is_err() {
-                self.record(Event::List { prefix });
-                let page = Page {
-                    secrets,
-                    next,
-                    version,
-                };
-                return Ok((page, held));
+                break version;
             }
             turns::pause().await;
-        }
+        };
+        Ok(Page {
+            secrets,
+            next,
+            version,
+        })
     }
 
     /// Whether this node knows that nothing under the prefix changed between these versions.
-    fn is_unchanged(&self, prefix: &str, from: u64, to: u64) -> bool {
+    async fn is_unchanged(&self, prefix: &str, from: u64, to: u64) -> bool {
+        _ = self
+            .await_history(to, Instant::now() + HISTORY_PATIENCE)
+            .await;
         let service = &self.lane.service;
         let place = service.gate.allow(&self.caller, Right::List, prefix);
         let since = place.and_then(|it| service.history.since(it.app, it.name, from));
@@ -203,19 +240,21 @@ impl Client {
         turns::pause().await;
         // Its size is not known yet, and no time is spent on an answer that may have no room.
         drop(self.hold(LARGEST_FOUND_BYTES)?);
-        let mut found = match source {
+        let mut unshown = Unshown::default();
+        let found = match source {
             Source::Own(ticket) if let Query::Batched(asked, after) = query => {
-                Box::pin(self.batched(&ticket, asked, *after, call)).await
+                Box::pin(self.batched((&ticket, &mut unshown), asked, *after, call)).await
             }
             Source::Own(ticket) if let Query::Changed(asked, span) = query => {
-                Box::pin(self.changed(&ticket, asked, *span, call)).await
+                Box::pin(self.changed((&ticket, &mut unshown), asked, *span, call)).await
             }
-            Source::Own(ticket) => self.query_store(&ticket, query, call).await,
+            Source::Own(ticket) => self.read(&ticket, query, ask, Found::weight, call).await,
             Source::Peer(loan) => loan.into_result().and_then(|lent| match lent {
                 Lent::Found(found) if found.answers(query) => Ok(found),
                 _ => Err(misfit()),
             }),
         };
+        let mut found = unshown.once_marked(found, call).await;
         if let Ok(Found::History(Some(history))) = &mut found
             && self.format < Format::V7
         {
@@ -255,17 +294,6 @@ impl Client {
             _ => {}
         }
         found
-    }
-
-    /// The ticket has its permit.
-    pub(super) async fn query_store(
-        &self,
-        ticket: &Ticket,
-        query: &Query,
-        call: Call,
-    ) -> Result<Found, Error> {
-        let ask = |query: &Query, permit: &Permit, caller: &Caller| permit.query(caller, query);
-        self.read(ticket, query, ask, Found::weight, call).await
     }
 
     /// One confirm for so many reads that have all arrived. `None` if they had better go one by one, to a peer or to their refusals.
@@ -314,7 +342,14 @@ impl Client {
         bytes: fn(&T) -> usize,
         call: Call,
     ) -> impl Future<Output = Result<T, Error>> {
-        let begun = self.begin_read(ticket.granted(), asked, read, bytes, call);
+        // Nearly every read ends here. The rest of any other is boxed, so that those which wait for a confirm are small.
+        let begun = match self.begin_read(ticket.granted(), asked, read, bytes, call) {
+            Break((found, permit, _)) if permit.is_marked() => Break(found),
+            begun => Continue(Box::pin(async move {
+                let (found, permit, _held) = taken(begun).await?;
+                marked(&permit, call).await.and(found)
+            })),
+        };
         async move {
             match begun {
                 Break(found) => found,
@@ -323,7 +358,21 @@ impl Client {
         }
     }
 
-    /// Nearly every read ends here. The rest of any other is boxed, so that those which wait for a confirm are small.
+    /// Like [`Self::read`], for a part of an answer, which leaves its wait for the mark to `unshown`.
+    pub(super) async fn read_part<A: ToOwned<Owned: Send + 'static> + ?Sized, T: Send + 'static>(
+        &self,
+        (ticket, unshown): (&Ticket, &mut Unshown),
+        asked: &A,
+        read: impl Fn(&A, &Permit, &Caller) -> Result<T, Error> + Send + 'static,
+        bytes: fn(&T) -> usize,
+        call: Call,
+    ) -> Result<T, Error> {
+        let begun = self.begin_read(ticket.granted(), asked, read, bytes, call);
+        let (found, permit, _) = taken(begun).await?;
+        unshown.add(permit);
+        found
+    }
+
     fn begin_read<A: ToOwned<Owned: Send + 'static> + ?Sized, T: Send + 'static>(
         &self,
         permit: &Permit,
@@ -331,13 +380,12 @@ impl Client {
         read: impl Fn(&A, &Permit, &Caller) -> Result<T, Error> + Send + 'static,
         bytes: fn(&T) -> usize,
         call: Call,
-    ) -> ControlFlow<Result<T, Error>, Unread<'_, T>> {
+    ) -> ControlFlow<Taken<T>, Unread<'_, Taken<T>>> {
         // † No client thread waits for the disk.
         let quick = permit.dated(call.clock_ms()).cached_only();
         match read(asked, &quick, &self.caller) {
             Err(error) if error.reason == Some(Reason::NotCached) => {}
-            found if quick.is_marked() => return Break(found),
-            found => return Continue(Box::pin(async move { once_marked(&quick, found).await })),
+            found => return Break((found, quick, None)),
         }
         trace::enter(Phase::Disk);
         self.lane.meters.cold_reads.fetch_add(1, Relaxed);
@@ -347,15 +395,12 @@ impl Client {
             let found = read(asked.borrow(), &permit, &caller);
             // Until the client's connection takes it, which may be stuck.
             let held = memory.hold(found.as_ref().map_or(0, bytes));
-            Ok((found, permit, held.ok_or_else(overloaded)?))
+            Ok((found, permit, Some(held.ok_or_else(overloaded)?)))
         };
         let service = &self.lane.service;
         let places = [&self.app.account.disk, &service.disk];
-        Continue(Box::pin(async move {
-            let done = aside::run(&*service.host, places, call.deadline(), from_disk);
-            let (found, permit, _held) = done.await?;
-            once_marked(&permit, found).await
-        }))
+        let done = aside::run(&*service.host, places, call.deadline(), from_disk);
+        Continue(Box::pin(done))
     }
 
     /// An overloaded read is only counted, and `denials` records a forbidden one.
@@ -366,8 +411,35 @@ impl Client {
     }
 }
 
+pub(super) fn ask(query: &Query, permit: &Permit, caller: &Caller) -> Result<Found, Error> {
+    permit.query(caller, query)
+}
+
+/// What a part of a page with so many names counts as.
+fn reads(names: usize) -> usize {
+    names.min(limits::MAX_PAGE).div_ceil(NAMES_A_READ)
+}
+
+async fn taken<T>(begun: ControlFlow<T, Unread<'_, T>>) -> Result<T, Error> {
+    match begun {
+        Break(taken) => Ok(taken),
+        Continue(rest) => rest.await,
+    }
+}
+
 /// † Nothing is shown before this node's disk marks it as anchored, or a rollback could undo it unnoticed.
-async fn once_marked<T>(permit: &Permit, found: Result<T, Error>) -> Result<T, Error> {
+async fn marked(permit: &Permit, call: Call) -> Result<(), Error> {
     trace::enter(Phase::Disk);
-    permit.marked().await.and(found)
+    in_time(permit.marked(), call).await
+}
+
+/// The node gives up on a mark only some seconds after its block, which may have come late in the request.
+pub(super) async fn in_time(
+    mark: impl Future<Output = Result<(), Error>>,
+    call: Call,
+) -> Result<(), Error> {
+    let why =
+        "the request ran out of time before the latest writes were recorded; try another node";
+    let late = |_| Err(Error::new(Code::Unavailable, why));
+    timeout_at(call.deadline(), mark).await.unwrap_or_else(late)
 }

@@ -15,7 +15,7 @@ use kedge_core::{
 use kedge_node::Permit;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Client, Order};
+use super::{Client, Order, reads::in_time};
 use crate::{
     account::Rate,
     call::Call,
@@ -84,7 +84,7 @@ impl Client {
             next,
             mut pasts,
         } = service.history.timeline(app, &stored)?;
-        service.gate.marked().await?;
+        in_time(service.gate.marked(), call).await?;
         let turns = HashMap::<_, _>::from_iter(changes.iter().map(|it| (it.0.version, it.1)));
         let mut shown = Vec::from_iter(changes.into_iter().map(|it| it.0));
         if service
@@ -134,7 +134,7 @@ impl Watch {
         let now = permit.version_for_watch(&client.caller, prefix)?;
         let Place { app, mount, .. } = service.gate.allow(&client.caller, Right::Watch, prefix)?;
         let (mount_bytes, after) = (mount.len(), after.unwrap_or(now));
-        service.gate.marked().await?;
+        in_time(service.gate.marked(), call).await?;
         if after > now {
             let why = format!("a watch cannot start in the future; the newest version is {now}");
             return Err(Error::new(Code::Invalid, why));

@@ -155,6 +155,8 @@ impl Permit {
                     Found::Settings(Some(reader.settings(judge.app.id)?))
                 }
                 Query::Secrets(asked) => {
+                    // † Even a page of no names gives the version of the whole state.
+                    judge.touched.set(Touched::Everything);
                     let (wanted, after) = (judge.split(asked)?, asked.after.as_deref());
                     let page = reader.secrets(&wanted, after);
                     if matches!(page, Err(ReadError::Lost))
