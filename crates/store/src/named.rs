@@ -24,11 +24,6 @@ const NAMED_APPS: usize = 16;
 pub type KeyRecord = (Record<()>, SmallVec<[(u64, Bytes); 2]>);
 
 impl Store {
-    /// The highest version that a majority has stored, or `None` while that is unknown.
-    pub fn set_saved(&mut self, version: Option<u64>) {
-        self.shared.state.write().saved = version;
-    }
-
     pub fn doomed_keys(&self) -> Option<DoomedKeys> {
         let mut first = Vec::from_iter(self.shared.state.read().index.totals().doomed_keys.clone());
         let keys = first.iter().map(|(_, keys)| keys).sum();
@@ -45,26 +40,20 @@ impl Reader {
         Ok((state.applied.height, state.applied.version))
     }
 
-    /// Gives no retired version's seed, and no version that is not yet saved. `wants` is also told whether the version is the newest.
+    /// Gives no retired version's seed. `wants` is also told whether the version is the newest.
     pub fn key(
         &self,
         key: &Key,
         wants: impl Fn(&Revision, bool) -> bool,
     ) -> Result<Option<KeyRecord>, ReadError> {
         let (key, state) = (pack_inline(key.parts()), self.verified([key.app])?);
-        let Some(mut entry) = state.index.get(&key) else {
+        let Some(entry) = state.index.get(&key) else {
             return Ok(None);
         };
-        // † What a seed has sealed or signed must not outlive it, so a majority must have stored it.
-        let saved = state.saved.ok_or(ReadError::Incomplete)?;
-        let count = (entry.held.revisions).partition_point(|it| it.version <= saved);
-        if count < entry.held.revisions.len() && self.2 == Source::Cache {
-            // Under a lease it may be a rotation that the client has heard of. A confirm waits for that.
-            return Err(ReadError::NotCached);
-        } else if count == 0 {
+        // An alias has none.
+        if entry.held.revisions.is_empty() {
             return Ok(None);
         }
-        entry.held.revisions.truncate(count);
         let revisions = entry.held.revisions.iter().rev().enumerate();
         let wanted = revisions.filter(|(age, it)| wants(it, *age == 0));
         let place = |(_, it): (_, &Revision)| Some((it.number, entry.placed(it.readable()?)?));

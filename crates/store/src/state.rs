@@ -48,8 +48,6 @@ pub struct State {
     pub losses: u64,
     /// That count, when the missing values were last written off.
     pub written_off: Option<u64>,
-    /// The highest version that a majority is known to have stored.
-    pub saved: Option<u64>,
 }
 
 /// Leave to read one value without the lock. It holds good even if the segment is removed meanwhile.

@@ -19,8 +19,7 @@ const SEEDS_PERIOD: Duration = Duration::from_millis(500);
 impl Node {
     /// Reads whose confirmed head is higher must wait.
     pub(super) fn readable_height(&self) -> Option<u64> {
-        let applied = self.disk.ledger().and_then(Ledger::height)?;
-        self.unsaved.readable_height(applied)
+        self.disk.ledger().and_then(Ledger::height)
     }
 
     /// The same, but `None` while the gate refuses reads.

@@ -1,4 +1,4 @@
-//! How far the witnesses have come, for answers that rest on a named key's seed. Any thread may ask.
+//! How far a majority's disks and any witnesses have come, for answers that rest on a named key's seed. Any thread may ask.
 //!
 //! Such an answer waits for them as it does for its mark. Going on with an older version would not do, since
 //! another node may have acknowledged the rotation by now.
@@ -28,7 +28,7 @@ pub(crate) struct Unwitnessed {
 pub(crate) struct Word {
     /// The branch's first epoch.
     pub branch: u64,
-    /// `u64::MAX` without witnesses.
+    /// The seeds up to here are stored by a majority, and known to any witnesses.
     pub version: u64,
     /// Whether a later version is not worth waiting for.
     pub is_stuck: bool,
@@ -81,7 +81,7 @@ impl Unwitnessed {
 }
 
 fn refusal() -> Error {
-    let why = "the cluster's witnesses have not confirmed this version of the key; try again later";
+    let why = "most nodes, or the cluster's witnesses, have not confirmed this version of the key; try again later";
     Error::new(Code::Unavailable, why)
 }
 

@@ -9,6 +9,7 @@ use kedge_core::{
     view::View,
 };
 
+use super::unsaved::Unsaved;
 use crate::{context::Context, replicas::Replicas, serve::unwitnessed::Word};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(150);
@@ -79,13 +80,15 @@ impl Confirmation {
         }
     }
 
-    /// Tells the clients' threads. Call it before blocks are applied under a new view.
-    pub fn show(&mut self, is_over: bool, cx: &Context) {
+    /// Tells the clients' threads which seeds are both stored and witnessed. Call it before blocks are applied under a new view.
+    pub fn show(&mut self, unsaved: &Unsaved, is_over: bool, cx: &Context) {
         let is_late = |since| cx.now < self.stalled_until || cx.now >= since + CONFIRM_PATIENCE;
         let word = Word {
             branch: cx.view.branches.since_epoch(),
-            version: self.version(&cx.view),
-            is_stuck: is_over || self.keys_wait_since.is_some_and(is_late),
+            version: self.version(&cx.view).min(unsaved.seeds_version()),
+            is_stuck: is_over
+                || unsaved.is_stuck(cx.now)
+                || self.keys_wait_since.is_some_and(is_late),
         };
         if std::mem::replace(&mut self.shown, word) != word {
             cx.gate.unmarked.seeds.tell(word);

@@ -118,7 +118,6 @@ pub(super) fn recover(
             clues: recovery.clues,
             losses: 0,
             written_off: None,
-            saved: None,
             segments: segments.iter().map(|it| (it.id, it.clone())).collect(),
         },
         chain: recovery.chain,
