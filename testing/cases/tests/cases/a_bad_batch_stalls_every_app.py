@@ -1,6 +1,6 @@
 """One malformed transit batch on Vault's port stops a client thread for over half a second, and takes 1 GB.
 
-sharing.md: "Whatever one app does, the others should stay on time", and an app's requests have 64 MiB a thread.
+docs/internals/fairness.md: the others should stay on time whatever one app does, and an app's requests have 64 MiB a thread.
 docs/use/vault-port.md: "a flood of this port can keep out Vault's clients, but not Kedge's own".
 
 A batch's limit of 1,000 counts only the items that are well formed. Each other item is parsed, copied, refused and

@@ -9,10 +9,13 @@ With CONTROL=1 only three apps end theirs.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from rigs.cluster import until
 from rigs.vault_port import Issuer, Port, PortedCluster, order
 from rigs.verdict import CONTROL, judge, need
 
 BUSY = ["a", "b", "c", "d"][: 3 if CONTROL else 4]
+CALLERS = 16
+END = ("POST", "auth/token/revoke-self")
 
 
 def a_fifth_app_ends_its_token():
@@ -23,21 +26,29 @@ def a_fifth_app_ends_its_token():
         issuer = Issuer(cluster).trust("oidc://jwt/{app}")
         order(cluster, "vault", "open")
 
-        def log_in(job):
-            number, app = job
-            return Port(cluster, cluster.nodes[number % 3]).log_in(issuer, app)
+        jobs = [(app, it % 3) for app in BUSY for it in range(CALLERS)]
+        ports = [Port(cluster, cluster.nodes[it], keeps=True) for _, it in jobs]
 
-        end = lambda port: port.call("POST", "auth/token/revoke-self")[0]
+        def log_in(port, job):
+            return [port.log_in(issuer, job[0]).token for _ in range(1024 // CALLERS)]
+
+        def end(port, tokens):
+            for token in tokens:
+                port.token = token
+                need(
+                    until(lambda: port.call(*END)[0] in (204, 403), 20), "an end failed"
+                )
+
         # The tokens must all expire in one minute of the clock.
         time.sleep(62 - time.time() % 60)
         began = time.monotonic()
         with ThreadPoolExecutor(8) as pool:
-            ports = list(pool.map(log_in, enumerate(BUSY * 1024)))
-        modest = log_in((0, "modest"))
+            tokens = list(pool.map(log_in, ports, jobs))
+        modest = Port(cluster, cluster.nodes[0]).log_in(issuer, "modest")
         need(time.monotonic() - began < 55, "the logins took too long")
-        with ThreadPoolExecutor(96) as pool:
-            list(pool.map(end, ports))
-        status = end(modest)
+        with ThreadPoolExecutor(len(ports)) as pool:
+            list(pool.map(end, ports, tokens))
+        status = modest.call(*END)[0]
         later = modest.call("GET", "auth/token/lookup-self")[0]
         yield (status, later) == (204, 403), "204, and then 403", (status, later)
 

@@ -1,6 +1,6 @@
 """One malformed field on Vault's port takes over 250 MiB and a sixth of a second of a client thread. It needs no batch.
 
-sharing.md: "Whatever one app does, the others should stay on time", and requests have 64 MiB a thread.
+docs/internals/fairness.md: the others should stay on time whatever one app does, and requests have 64 MiB a thread.
 
 Every field that is read as a text, a number or a flag is first parsed into a tree of JSON values, and only then found to be
 of the wrong type. A body of 2 MiB holds 410,000 objects of one field, each with an allocation of over 600 bytes. The app is charged

@@ -1,6 +1,6 @@
 """On Vault's port, eight small transit requests at once use up their app's memory, if their bodies come in chunks.
 
-docs/use/vault-port.md: transit's uses are "as at the agent". sharing.md gives an app most of 64 MiB a thread for its requests.
+docs/use/vault-port.md: transit's uses are "as at the agent". docs/internals/fairness.md gives an app most of 64 MiB a thread for its requests.
 
 A body with no Content-Length, as Node's `request.write` and any streaming client send it, is charged four times the
 limit of 2 MiB until its answer is made, however short it is. So seven encryptions of four bytes fill the app's share of a

@@ -12,6 +12,7 @@ import shutil
 import ssl
 import subprocess
 import tempfile
+import threading
 import time
 from email.utils import formatdate
 from pathlib import Path
@@ -362,6 +363,25 @@ class Issuer:
             keys,
             *options,
         ]
+
+    def serve(self, port=18500):
+        issuer = self
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                body = issuer.text().encode()
+                self.send_response(200)
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
+                issuer.fetches += 1
+
+            def log_message(self, *_):
+                pass
+
+        server = http.server.ThreadingHTTPServer((self.platform.host, port), Handler)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        return f"http://{self.platform.host}:{port}/jwks"
 
     def token(self, claims, key=None):
         import jwt
