@@ -14,12 +14,18 @@ from rigs.cluster import KEDGE, Client, kill, said, start, until
 from rigs.verdict import need
 
 
-def release_0_6_0():
+def built(commit):
     return Path(
-        subprocess.check_output(
-            ["testing/build-release", "51c9e582"], text=True
-        ).strip()
+        subprocess.check_output(["testing/build-release", commit], text=True).strip()
     )
+
+
+def release_0_6_0():
+    return built("51c9e582")
+
+
+def release_0_7_0():
+    return built("258fb042")
 
 
 class Server(base.Server):
