@@ -123,7 +123,7 @@ impl Driver {
         match (call.caller.take(), result) {
             (Some(caller), Err(error)) if call.may_have_applied() => {
                 let why = format!(
-                    "the write may have been applied, so repeat it only with its idempotency key or a condition: {error}"
+                    "the write may have been applied, so repeat it unchanged, before any other write to its names: {error}"
                 );
                 let _ = caller.send(Err(Error::new(Code::OutcomeUnknown, why)));
             }

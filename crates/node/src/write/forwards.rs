@@ -516,6 +516,6 @@ fn is_outdated(job: &ClientWrite, cx: &Context) -> bool {
 }
 
 fn unknown() -> Error {
-    let why = "the write was passed on, but no answer came; it may have been applied, or may yet be, so repeat it with its Idempotency-Key or a condition";
+    let why = "the write was passed on, but no answer came; it may have been applied, or may yet be, so repeat it unchanged with the same Idempotency-Key";
     Error::new(Code::OutcomeUnknown, why)
 }
