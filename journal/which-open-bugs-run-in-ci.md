@@ -27,7 +27,6 @@ Three long or large cases were not run, and are listed as they failed on 0.7.0.
 | Case | Rank | Showed its bug | Longest, in s | Why only on request |
 |---|---|---|---|---|
 | `a_keeper_is_barred_by_its_sources_date` | 1 | 1 of 1 | 51 | slow |
-| `an_older_file_brings_back_a_withdrawn_key` | 1 | 1 of 1 | 27 | slow |
 | `a_bad_batch_stalls_every_app` | 2 | 2 of 2 | 15 | heavy |
 | `a_cleaned_folder_forgets_the_calls` | 2 | 23 of 23 | 4 | **in CI** |
 | `a_leaver_exits_0_with_records_lost` | 2 | 2 of 2 | 109 | slow |

@@ -28,7 +28,9 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [One group kept a person from what another gave](../bugs/one-group-hid-what-another-gave.md) | 0.8.0 | current |
 | [The listed keys drifted from the issuer's, beside a running keeper](../bugs/listed-keys-drifted-from-the-issuers.md) | 0.8.0 | current |
 | [Any CA or certifier could vouch for a keeper](../bugs/anyone-could-vouch-for-a-keeper.md) | 0.8.0 | current |
+| [An undated key set let an older file in](../bugs/an-undated-key-set-let-an-older-file-in.md) | 0.8.0 | current |
 | [An agent stayed with a group that had lost its right](../bugs/an-agent-stayed-with-a-narrowed-group.md) | 0.8.0 | current |
+| [A waiting file took clients by an intermediate CA](../bugs/a-waiting-file-took-clients-by-an-intermediate.md) | 0.8.0 | current |
 | [A time's zone was dropped](../bugs/a-time-zone-was-dropped.md) | 0.8.0 | current |
 | [A team's file changed another team's clients](../bugs/a-teams-file-changed-anothers-clients.md) | 0.8.0 | current |
 | [A revoked person kept a certificate from another group](../bugs/a-revoked-person-kept-another-groups-certificate.md) | 0.8.0 | current |

@@ -167,6 +167,11 @@ impl Named {
         self.bond.as_ref().is_none_or(Bond::awaits_keeper)
     }
 
+    /// From format 8, whether a keeper's file with the same keys and this date is the first to date them.
+    pub fn is_first_dated_by(&self, changed_ms: u64) -> bool {
+        changed_ms > 0 && self.bond.as_ref().is_none_or(|it| it.changed_ms == 0)
+    }
+
     /// Whether its keys give way to those of a keeper's file with these dates.
     pub fn is_older_than(&self, as_of_ms: u64, changed_ms: u64) -> bool {
         let last_ms = self.bond.as_ref().map_or(0, |it| it.changed_ms);

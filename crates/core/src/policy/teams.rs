@@ -71,20 +71,29 @@ impl Mappings {
     pub fn apps_passed_over(&self, old: &Self) -> BTreeSet<(AppName, usize)> {
         let mut passed = BTreeSet::new();
         for (place, wide) in self.iter().enumerate() {
-            let Some(segment) = wide.app_segment() else {
-                continue;
-            };
             let was_at = old.position(wide);
-            for (at, first) in self.overriding(wide).take_while(|it| it.0 < place) {
-                let spelt = first.pattern.split('/').nth(segment);
-                let app = spelt.and_then(|it| it.parse().ok());
-                let was_first = old.position(first).is_some_and(|it| Some(it) < was_at);
-                if !was_first && !first.is_choice && first.app != app {
-                    passed.extend(app.map(|it| (it, at)));
-                }
-            }
+            let is_newly_first = |at: usize| {
+                at < place && old.position(&self[at]).is_none_or(|it| Some(it) >= was_at)
+            };
+            passed.extend(self.apps_taken_from(wide).filter(|it| is_newly_first(it.1)));
         }
         passed
+    }
+
+    /// Likewise for an intermediate CA's list, all of which comes before its root's.
+    pub fn apps_passed_over_in(&self, roots: &Self, old: &Self) -> BTreeSet<(AppName, usize)> {
+        let taken = roots.iter().flat_map(|wide| self.apps_taken_from(wide));
+        taken.filter(|it| !old.contains(&self[it.1])).collect()
+    }
+
+    /// Each that gives another app than `wide` would by its `{app}`, with the one that `wide` would give.
+    fn apps_taken_from(&self, wide: &UriMapping) -> impl Iterator<Item = (AppName, usize)> {
+        wide.app_segment().into_iter().flat_map(move |segment| {
+            self.overriding(wide).filter_map(move |(at, first)| {
+                let app: AppName = first.pattern.split('/').nth(segment)?.parse().ok()?;
+                (!first.is_choice && first.app.as_ref() != Some(&app)).then_some((app, at))
+            })
+        })
     }
 }
 

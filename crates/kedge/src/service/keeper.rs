@@ -70,9 +70,14 @@ impl Publish {
             return self.web.fetch().await;
         };
         let as_of_ms = unix_ms(SystemTime::now());
-        // One that is given by hand is meant, whatever its date. So is a pipe.
-        let dated = (file.metadata().ok()).filter(|it| self.follow && it.is_file());
-        let changed_ms = dated.map(|it| it.modified()).transpose()?.map(unix_ms);
+        let changed_ms = if self.follow {
+            // A pipe has no date.
+            let dated = file.metadata().ok().filter(|it| it.is_file());
+            dated.map(|it| it.modified()).transpose()?.map(unix_ms)
+        } else {
+            // One that is given by hand is meant now, so no keeper's older file undoes it.
+            Some(as_of_ms)
+        };
         let dates = Dates {
             as_of_ms,
             changed_ms,

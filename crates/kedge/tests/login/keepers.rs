@@ -61,3 +61,23 @@ fn a_keeper_that_cannot_save_its_renewals_puts_its_keys_back() {
     wait_until("the mend", || count("Done") == 2);
     run(&cluster, "ci.toml", "login").fails(7, "no listed key");
 }
+
+#[test]
+fn a_keepers_older_file_does_not_undo_one_that_was_published_by_hand() {
+    let (cluster, _) = with_issuer(&format!("{MAP} {KEEPER}"));
+    admin(
+        &cluster,
+        "app issue other --instance keeper --out keeper.toml",
+    )
+    .ok();
+    fs::rename(cluster.path("keys.json"), cluster.path("source.json")).unwrap();
+    write_keys(&cluster, &[&new_key()]);
+    run(&cluster, "keeper.toml", "publish ci keys.json").ok();
+
+    let (mut command, log) = (kedge(cluster.path("keeper.toml")), cluster.path("log"));
+    (command.args(["publish", "ci", "--follow"])).arg(cluster.path("source.json"));
+    let _keeper = Running::start(&mut command, &log);
+    let has_said = |words| fs::read_to_string(&log).unwrap().contains(words);
+    wait_until("a verdict", || has_said("Done") || has_said("copy is old"));
+    run(&cluster, "ci.toml", "login").fails(7, "no listed key");
+}

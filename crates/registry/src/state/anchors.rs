@@ -73,9 +73,10 @@ impl State {
             && named.is_kept_by(keeper)
             && (!binds || policy.check_keeper(listed, keeper).is_ok());
         let has_other_keys = named.anchors != publication.anchors;
+        let dates_them = named.is_first_dated_by(publication.changed_ms);
         let is_news = match has_other_keys {
             true => named.is_older_than(publication.as_of_ms, publication.changed_ms),
-            false => binds && named.awaits_keeper(),
+            false => binds && (named.awaits_keeper() || dates_them),
         };
         named.bond = binds.then(|| policy.bond_of(listed)).flatten();
         if let Some(bond) = &mut named.bond {
@@ -83,6 +84,8 @@ impl State {
         }
         if has_other_keys {
             (named.anchors, named.as_of_ms) = (publication.anchors.clone(), publication.as_of_ms);
+        }
+        if has_other_keys || dates_them {
             (named.bond.iter_mut()).for_each(|it| it.changed_ms = publication.changed_ms);
         }
         let is_fit = check_anchors(&named.anchors).is_ok();

@@ -110,3 +110,17 @@ fn a_keepers_older_set_replaces_the_admins_keys_but_no_keepers_newer_set() {
     name_keeper(&mut world, 1, 104);
     assert!(publish(&mut world, None, 2, (105, 20)));
 }
+
+#[test]
+fn no_older_set_replaces_the_admins_keys_once_a_keeper_has_confirmed_them() {
+    let mut world = World::serving(3);
+    world.must(create(&["ops"]));
+    name_keeper(&mut world, 2, 0);
+    assert!(publish(&mut world, None, 2, (100, 20)));
+    assert!(!publish(&mut world, None, 1, (101, 10)));
+    // A later copy of the same keys is no change, and costs no record.
+    let epoch = world.view().epoch;
+    assert!(publish(&mut world, None, 2, (102, 40)));
+    assert_eq!(world.view().epoch, epoch);
+    assert!(publish(&mut world, None, 3, (103, 30)));
+}

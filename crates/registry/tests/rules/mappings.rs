@@ -50,6 +50,43 @@ fn a_proposal_takes_no_client_of_an_app_that_was_made_while_it_waited() {
     }
 }
 
+const ROOT: &str = "\
+    3081df308192a003020102020101300506032b6570300f310d300b06035504030c04726f6f74301e170d32363031\
+    30313030303030305a170d3436303130313030303030305a300f310d300b06035504030c04726f6f74302a300506\
+    032b65700321007c6a2a02dd2e357d5ef876e3cb0b6dd1af6c1e6d3df364c16c941cb71831d329a3133011300f06\
+    03551d130101ff040530030101ff300506032b6570034100c64384032a4153068121aa930b6b5c2b99dfbadbd807\
+    f6bbdca1a9e4c049d9d2a3dcb1676c7dfe0e78fa3a6fed526c339f4679c09c057fcaa69c955160c14801";
+/// `ROOT` has issued it.
+const INTERMEDIATE: &str = "\
+    3081df308192a003020102020101300506032b6570300f310d300b06035504030c04726f6f74301e170d32363031\
+    30313030303030305a170d3436303130313030303030305a300f310d300b06035504030c046e656172302a300506\
+    032b6570032100293826142ce2e414bf8ae2a5f2be47cd0945aa547ab8209c665f5a253f1ec30da3133011300f06\
+    03551d130101ff040530030101ff300506032b657003410029747f4f8afe1186732ff9bc11d7be67a7e869355255\
+    eda4a4aedb8841f8dc56a2a3a656e1aa2759ebe0190c17ef4e2d9fab665a1622373ea872a10cf356d501";
+
+#[test]
+fn nor_does_a_proposal_for_an_intermediate_take_them_from_its_root() {
+    let listing = |der, text| {
+        let uris = UriScheme::Mapped(list(text));
+        Action::AddClientCa(ClientCa::new(hex::decode(der).unwrap(), uris))
+    };
+    for is_listed in [true, false] {
+        let mut world = World::serving(3);
+        world.must(create(&["shop"]));
+        world.must(listing(ROOT, "{app}/*"));
+        if is_listed {
+            world.must(listing(INTERMEDIATE, "shop/*=shop"));
+        }
+        let unrelated = propose(&mut world, adding("bill/*=shop"));
+        let [stale, other] =
+            ["bill/*=shop", "test/*=shop"].map(|it| propose(&mut world, listing(INTERMEDIATE, it)));
+        world.must(create(&["bill"]));
+        assert_eq!(refusal(&mut world, &stale).unwrap(), CHANGED_SINCE);
+        assert_eq!(refusal(&mut world, &other), None);
+        assert_eq!(refusal(&mut world, &unrelated), None);
+    }
+}
+
 #[test]
 fn a_plan_names_the_clients_that_would_change_their_app() {
     let mut world = World::serving(3);

@@ -14,7 +14,7 @@ use super::{Facts, anchors};
 const MAX_LEAD_MS: u64 = 300_000;
 
 pub(super) enum Finding {
-    /// With a publication if the log has yet to learn who certified the keeper.
+    /// With a publication if the log has yet to learn who certified the keeper, or the keys' date.
     Listed(Option<Box<Publication>>),
     New(Box<Publication>),
 }
@@ -42,7 +42,12 @@ pub(super) fn judge(
     let anchors = anchors.map_err(|why| invalid(&format!("cannot use this file: {why:#}")))?;
     let (anchors, binds) = (anchors.anchors, view.format >= Format::V8);
     keeper.chain.forward(view.format);
-    let changed_ms = if binds { changed_ms.min(as_of_ms) } else { 0 };
+    let is_ahead = as_of_ms > time_ms + MAX_LEAD_MS;
+    let changed_ms = if binds && !is_ahead {
+        changed_ms.min(as_of_ms)
+    } else {
+        0
+    };
     let publication = Publication {
         keeper,
         ca,
@@ -51,10 +56,10 @@ pub(super) fn judge(
         changed_ms,
     };
     if anchors == named.anchors {
-        let settles = binds && named.awaits_keeper();
-        return Ok(Finding::Listed(settles.then(|| publication.into())));
+        let is_news = binds && (named.awaits_keeper() || named.is_first_dated_by(changed_ms));
+        return Ok(Finding::Listed(is_news.then(|| publication.into())));
     }
-    if as_of_ms > time_ms + MAX_LEAD_MS {
+    if is_ahead {
         return Err(invalid(
             "this machine's clock is wrong, or the cluster's time",
         ));

@@ -82,13 +82,23 @@ impl Planner<'_> {
     /// † A mapping for a namespace that was nobody's when it was proposed must not take the clients of an app that is made meanwhile.
     fn rests_on_apps_passed_over(&mut self, new: &ClientCa) {
         let is_in_basis = self.view.format >= Format::V8;
-        let now = self.policy.client_cas.get(&Hash::of_bytes(&new.der));
-        let Some(now) = now.filter(|_| is_in_basis || self.is_preview) else {
+        if !is_in_basis && !self.is_preview {
             return;
-        };
-        let mappings = new.uris.mappings();
-        let mut passed = mappings.apps_passed_over(now.uris.mappings());
-        passed.retain(|it| self.policy.apps.contains_key(&it.0));
+        }
+        let (policy, none) = (self.policy, Mappings::default());
+        let now = policy.client_cas.get(&Hash::of_bytes(&new.der));
+        let (mappings, old) = (new.uris.mappings(), now.map(|it| it.uris.mappings()));
+        let mut passed = (old.map(|it| mappings.apps_passed_over(it))).unwrap_or_default();
+        passed.retain(|it| policy.apps.contains_key(&it.0));
+        for other in policy.client_cas.values().filter(|it| it.der != new.der) {
+            let mut more =
+                mappings.apps_passed_over_in(other.uris.mappings(), old.unwrap_or(&none));
+            more.retain(|it| policy.apps.contains_key(&it.0));
+            // It checks signatures, so it comes last.
+            if !more.is_empty() && shadows(new, other) {
+                passed.append(&mut more);
+            }
+        }
         if is_in_basis && !passed.is_empty() {
             let outlook = &self.plan.outlook;
             self.rests_on((outlook.basis, &passed), outlook.changes);
