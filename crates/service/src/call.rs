@@ -4,7 +4,7 @@ use kedge_core::{
     error::{Code, Error},
     limits::DEADLINE,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::turns::Step;
 
@@ -66,4 +66,15 @@ impl Call {
         }
         Ok(())
     }
+}
+
+/// The node gives up on a mark only some seconds after its block, which may have come late in the request.
+pub(crate) async fn in_time(
+    mark: impl Future<Output = Result<(), Error>>,
+    call: Call,
+) -> Result<(), Error> {
+    let why =
+        "the request ran out of time before the latest writes were recorded; try another node";
+    let late = |_| Err(Error::new(Code::Unavailable, why));
+    timeout_at(call.deadline(), mark).await.unwrap_or_else(late)
 }

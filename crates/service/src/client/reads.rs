@@ -19,7 +19,7 @@ use kedge_core::{
     trace::Phase,
 };
 use kedge_node::{Lent, Lookup, Permit};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::{
     Answer, Client, Unread,
@@ -28,7 +28,7 @@ use super::{
 use crate::{
     account::Rate,
     aside,
-    call::Call,
+    call::{Call, in_time},
     shares::{Held, overloaded},
     ticket::{Need, Ticket},
     trace, turns,
@@ -431,15 +431,4 @@ async fn taken<T>(begun: ControlFlow<T, Unread<'_, T>>) -> Result<T, Error> {
 async fn marked(permit: &Permit, call: Call) -> Result<(), Error> {
     trace::enter(Phase::Disk);
     in_time(permit.marked(), call).await
-}
-
-/// The node gives up on a mark only some seconds after its block, which may have come late in the request.
-pub(super) async fn in_time(
-    mark: impl Future<Output = Result<(), Error>>,
-    call: Call,
-) -> Result<(), Error> {
-    let why =
-        "the request ran out of time before the latest writes were recorded; try another node";
-    let late = |_| Err(Error::new(Code::Unavailable, why));
-    timeout_at(call.deadline(), mark).await.unwrap_or_else(late)
 }

@@ -15,10 +15,10 @@ use kedge_core::{
 use kedge_node::Permit;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Client, Order, reads::in_time};
+use super::{Client, Order};
 use crate::{
     account::Rate,
-    call::Call,
+    call::{Call, in_time},
     history::Changes,
     relay::Subscription,
     shares::{Held, overloaded},
