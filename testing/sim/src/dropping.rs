@@ -383,7 +383,10 @@ fn a_recovery_does_not_go_on_from_the_dropped_majority() -> Checked {
     world.run_for(5 * SECOND)?;
     world.revive(&victims);
     world.run_for(30 * SECOND)?;
-    assert!(world.admin.pending().is_some(), "the recovery has ended");
+    // The roll call waits for them too, and would hide the loss of this rule.
+    let leader = world.processes[world.leader().unwrap()].registry().unwrap();
+    let advice = leader.status().recovery.expect("the recovery has ended");
+    assert!(advice.contains("could have gone on"), "{advice}");
     world.revive(&survivors);
     world.demand_progress(PATIENCE)
 }
