@@ -223,3 +223,24 @@ fn another_apps_same_write_is_no_repeat() {
     scene.send(&put("guess"));
     scene.deliver(held).into_result().unwrap();
 }
+
+#[test]
+fn a_keyed_write_that_has_applied_is_never_told_that_it_was_overtaken() {
+    let keyed = |key: &str| Write {
+        idempotency_key: Some(key.into()),
+        ..put("on")
+    };
+    let mut scene = Scene::new();
+    let as_one_call = |mut job: ClientWrite| {
+        job.id.call = Some(kedge_core::ids::Hash::of_bytes(b"the same").truncated());
+        job
+    };
+    let first = scene.deliver(as_one_call(scene.attempt(caller(), &keyed("first"))));
+    let [repeat, held] =
+        ["first", "held"].map(|it| as_one_call(scene.attempt(caller(), &keyed(it))));
+    scene.deliver(as_one_call(scene.attempt(caller(), &keyed("twin"))));
+    scene.send(&put("off"));
+    assert!(matches!(first, Outcome::Done { .. }));
+    assert_eq!(scene.deliver(repeat), first);
+    assert_eq!(scene.deliver(held), Outcome::Overtaken);
+}

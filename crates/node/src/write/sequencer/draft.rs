@@ -197,10 +197,7 @@ impl Draft {
                 None if job.id.birth < facts.receipts_since => Outcome::IdTooOld,
                 // † A recovery can lower the head. A receipt at or below the birth could be forgotten unnoticed.
                 None if job.id.birth > self.header.height => Outcome::IdTooOld,
-                None if app.is_some() && self.is_overtaken((job, app_id), &receipt, facts) => {
-                    Outcome::Overtaken
-                }
-                None => match self.decide(job, app, facts) {
+                None => match self.decide(job, app, &receipt, facts) {
                     Some(outcome) => outcome,
                     None => return self.keep(forwarded),
                 },
@@ -258,11 +255,13 @@ impl Draft {
         &mut self,
         job: &ClientWrite,
         authorized: Option<&App>,
+        receipt: &Receipt,
         facts: &Facts<'_>,
     ) -> Option<Outcome> {
         let Some(app) = authorized else {
             return Some(Outcome::Forbidden);
         };
+        let is_overtaken = self.is_overtaken((job, app.id), receipt, facts);
         // † Its condition, its number and its shift could each rest on a record that is old or gone.
         if facts.store.lost_app() == Some(app.id) {
             return Some(Outcome::LostRecord);
@@ -281,7 +280,10 @@ impl Draft {
             (facts.time_ms, self.header.version),
         );
         let Some(name) = &job.hashed.write.idempotency_key else {
-            return self.write(app.id, app.quota, job, facts);
+            return match is_overtaken {
+                true => Some(Outcome::Overtaken),
+                false => self.write(app.id, app.quota, job, facts),
+            };
         };
         let key = Key {
             app: app.id,
@@ -309,6 +311,10 @@ impl Draft {
             {
                 return Some(Outcome::TimeInDoubt);
             }
+        }
+        // Only now, since the key's own answer undoes nothing, and this one says that the write was not applied.
+        if is_overtaken {
+            return Some(Outcome::Overtaken);
         }
         if clock_ms.is_some_and(|it| self.may_be_forgotten(app.id, it, facts)) {
             return Some(Outcome::IdTooOld);
