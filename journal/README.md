@@ -11,7 +11,7 @@ One file for each design decision and each bug: the problem, the options with th
 | Revocation | [Without trusting a node's clock](revoke-without-trusting-a-clock.md), [custody](custody.md) |
 | A write | [In one round trip](writes-in-one-round-trip.md), [two ways for a block](two-ways-for-a-block.md), [reads wait for marks](reads-wait-for-marks.md) |
 | A crowd of clients | [Datagrams](datagrams.md), [their opening](opening-in-datagrams.md), [servers set the pace](servers-set-the-pace.md), [a region goes](a-region-goes.md) |
-| What is slow, and what is open | [Where the time goes](where-the-time-goes.md), [releasing 0.7.0](releasing-0.7.0.md) |
+| What is slow, and what is open | [Where the time goes](where-the-time-goes.md), [mending 0.7.0](mending-0.7.0.md) |
 
 ## By area
 | | |

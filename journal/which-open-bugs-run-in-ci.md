@@ -13,7 +13,7 @@ But CI had about three minutes to spare, and one chance failure blocks a release
 | **Keep them all, and run a few** | Chosen. The others run on request, and can rot unseen until someone asks |
 
 A case runs in CI if it takes under 25 s, needs nothing that CI lacks, is light, and showed its bug in ten of ten runs on a busy machine.
-Cases whose verdict rests on a race or a pause stay out, even if they are quick. So CI has only bugs of rank 3.
+Cases whose verdict rests on a race or a pause stay out, even if they are quick.
 Only exit 1 with a line `WRONG` is the expected failure. The scripts keep their rigs, less what none of them uses. Those rigs still overlap.
 
 Eight limits of the trust model moved to the known issues, with the tests that they had, since a design could avoid each at some price.
