@@ -6,6 +6,6 @@ That fix took the idempotency key out of the mark by which the sequencer knows a
 
 It now looks up the key first. An answer from memory undoes nothing, so nothing is given up, and it costs nothing. The tester's script then gave the first answer to all 48 repeats, in one run.
 
-**Still open:** [a far writer can starve](../../docs/reference/known-issues.md#when-writers-contend) beside such twins. I kept the fix that causes it, since without it a held write undoes acknowledged ones. A way out needs a mark that tells one caller from another, and outlasts a restart.
+A far writer could also [starve](a-far-writer-starved.md) beside such twins.
 
 **Test.** `a_keyed_write_that_has_applied_is_never_told_that_it_was_overtaken`, in the node's rules.

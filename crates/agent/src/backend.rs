@@ -341,7 +341,7 @@ impl Backend {
         self.guesses.documents.take(&write.name);
         self.guesses.versions.take(&write.name);
         let alias = matches!(write.action, Action::LabelKey { .. }).then(|| write.name.clone());
-        let client = self.client.awaited_while(self.is_awaited());
+        let client = self.client.awaited_while(self.is_awaited()).for_one_write();
         let send = |write, nonce| client.write_under(write, Some(nonce));
         let written = async {
             if let Some((call, writes)) = &self.call {

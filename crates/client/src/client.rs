@@ -174,6 +174,13 @@ impl Client {
         self
     }
 
+    /// For one write, which is sent anew whenever it has been overtaken.
+    #[doc(hidden)]
+    pub fn for_one_write(mut self) -> Self {
+        self.asker.series = Some(Arc::default());
+        self
+    }
+
     /// A clone whose requests have this id in the audit trail. Derives carry none.
     pub fn with_request_id(&self, id: RequestId) -> Self {
         let mut clone = self.clone();
@@ -338,7 +345,7 @@ impl Client {
     ///
     /// After [`Code::OutcomeUnknown`], make the same write again. The first then undoes nothing that follows that one.
     pub async fn write(&self, write: Write) -> Result<Written, Error> {
-        let (mut job, began) = (self.for_one_app(None), Instant::now());
+        let (mut job, began) = (self.for_one_app(None).for_one_write(), Instant::now());
         loop {
             match job.write_under(write.clone(), None).await {
                 // Its caller still waits, so the same write before it was another call's.
@@ -362,6 +369,11 @@ impl Client {
         let answer = self.call(Operation::write(write, nonce, &self.asker)).await;
         if (answer.as_ref()).is_err_and(|it| it.code != Code::OutcomeUnknown) {
             self.writes.fetch_sub(1, Relaxed);
+        }
+        if let Some(series) = &self.asker.series
+            && answer.as_ref().is_err_and(Error::is_overtaken)
+        {
+            series.get_or_init(|| crate::surroundings::random(|rng| rng.next_u64()));
         }
         match answer? {
             Answer::Written(written) => {

@@ -30,6 +30,8 @@ pub const WRITE_PATIENCE: Duration = Duration::from_secs(4);
 /// The longest that a node with many sessions holds a renewal of a lease, so that others share its round.
 pub const RENEWAL_BEAT: Duration = Duration::from_millis(64);
 pub const RESEND_WRITE_AFTER: Duration = Duration::from_millis(700);
+/// How long the sequencer keeps writes waiting for an overtaken one that is the same.
+pub const MAX_GATHERING: Duration = Duration::from_millis(500);
 /// Several times as long as a client retries.
 pub const RECEIPTS_KEPT_FOR: Duration = Duration::from_secs(60);
 /// Some node hears from each running client within this time, also one that has just lost its nodes.
@@ -109,6 +111,9 @@ const _: () = {
     // A write that only queues is not sent again, and any retry finds its receipt.
     assert!(within(&[MAX_BLOCK_WAIT, TRIP], RESEND_WRITE_AFTER));
     assert!(within(&[DEADLINE; 4], RECEIPTS_KEPT_FOR));
+    // A far write gets its refusal and a new lease, and comes back, while the others wait. Those are not sent again.
+    assert!(within(&[TRIP; 3], MAX_GATHERING));
+    assert!(within(&[MAX_GATHERING, TRIP], RESEND_WRITE_AFTER));
 
     // Nobody takes an idle node, or an idle sequencer, for a dead one.
     assert!(within(&[IDLE_CONFIRM_PERIOD, TRIP, TRIP], OUT_OF_TOUCH));

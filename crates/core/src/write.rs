@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     error::{Code, Error},
-    ids::Nonce,
+    ids::{Hash, Nonce},
     limits,
     named::{KeyChange, KeyImport, KeyRefusal, Kind},
     revise::{Added, Revise},
@@ -128,6 +128,26 @@ impl Write {
         Self::new("", Action::Batch(parts), Condition::Always)
     }
 
+    /// A hash of what it would store. Its repeat has the same, whatever its idempotency key, conditions and lifetimes.
+    /// `None` if [even that may differ](Action::repeat_may_differ).
+    pub fn intent(&self) -> Option<[u8; 16]> {
+        const DOMAIN: &str = "kedge write's intent";
+        let hash = match &self.action {
+            action if action.repeat_may_differ() => return None,
+            Action::Put { value, .. } | Action::Revise(Revise::Add { value, .. }) => {
+                Hash::of(DOMAIN, &(0, value))
+            }
+            Action::Batch(parts) => {
+                let parts = parts.iter().map(|it| (&it.name, &it.value, &it.restore));
+                let mut parts = Vec::from_iter(parts);
+                parts.sort_by_key(|(name, ..)| *name);
+                Hash::of(DOMAIN, &(1, parts))
+            }
+            action => Hash::of(DOMAIN, &(2, action)),
+        };
+        Some(hash.truncated())
+    }
+
     pub fn check(&self) -> Result<(), Error> {
         match &self.action {
             Action::Batch(_) if !self.name.is_empty() || self.condition != Condition::Always => {
@@ -197,9 +217,12 @@ pub struct WriteId {
     /// Its caller may repeat it under another id, so it can get [`Outcome::Overtaken`].
     #[serde(with = "crate::format::since_6")]
     pub may_be_repeated: bool,
-    /// A hash of what that caller asked for, if its repeats can differ: by their idempotency keys, or by a read that they are built from.
+    /// A hash of what that caller asked for: its [intent](Write::intent), or a call whose writes are built from a read.
     #[serde(with = "crate::format::since_6")]
     pub call: Option<[u8; 16]>,
+    /// The same for each id under which a write is sent anew, once it was overtaken. The sequencer then waits for the next.
+    #[serde(with = "crate::format::since_8")]
+    pub series: Option<u64>,
 }
 
 impl WriteId {
@@ -222,6 +245,7 @@ impl WriteId {
             nonce,
             may_be_repeated: false,
             call: None,
+            series: None,
         }
     }
 

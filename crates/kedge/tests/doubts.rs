@@ -485,3 +485,61 @@ fn a_forced_delete_needs_no_spare_idempotency_key() {
         agent.get("db").status == 404
     });
 }
+
+#[test]
+fn a_late_write_undoes_nothing_although_its_repeat_added_a_condition() {
+    let cluster = Cluster::start();
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::from_profile(&profile).unwrap();
+        // Under one lease the late one is born before the repeat, like an attempt that was held.
+        for turn in 0.. {
+            assert!(turn < 10, "each undid a later write");
+            let name = &format!("db-{turn}");
+            let read = Condition::Version(client.put(name, "first").await.unwrap().version);
+            client.renew_lease().await.unwrap();
+            client.put_if(name, "old", read).await.unwrap();
+            client.put(name, "new").await.unwrap();
+            let late = client.write_under(always(name, Action::put("old")), None);
+            if late.await.is_err_and(|it| it.is_overtaken()) {
+                assert_eq!(client.get(name).await.unwrap().value, "new");
+                break;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_write_that_was_overtaken_twice_gets_the_lock_before_one_that_came_meanwhile() {
+    let cluster = Cluster::start();
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let [far, near] = [(); 2].map(|()| Client::from_profile(&profile).unwrap());
+        // A lease may be renewed in between, or the machine be too slow for the sequencer's patience.
+        for turn in 0.. {
+            assert!(turn < 20, "the near one always won");
+            let (name, far) = (&format!("lock-{turn}"), far.clone().for_one_write());
+            let lock = || Write::new(name, Action::put("held"), Condition::Absent);
+            far.renew_lease().await.unwrap();
+            near.write(lock()).await.unwrap();
+            near.delete(name).await.unwrap();
+            let is_overtaken = async || {
+                far.write_under(lock(), None)
+                    .await
+                    .is_err_and(|it| it.is_overtaken())
+            };
+            if !is_overtaken().await || !is_overtaken().await {
+                continue;
+            }
+            tokio::try_join!(far.renew_lease(), near.renew_lease()).unwrap();
+            let back = async {
+                tokio::time::sleep(Duration::from_millis(140)).await;
+                far.write_under(lock(), None).await
+            };
+            if let (Err(error), Ok(_)) = tokio::join!(near.write(lock()), back) {
+                assert_eq!(error.code, Code::VersionMismatch);
+                break;
+            }
+        }
+    });
+}

@@ -137,6 +137,7 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
     let write = Request::Write {
         id: WriteId {
             may_be_repeated: false,
+            series: None,
             call: None,
             birth: 1,
             nonce: Nonce::default(),

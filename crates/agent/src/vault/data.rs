@@ -33,7 +33,8 @@ pub(super) async fn write(backend: &Backend, name: &str, fields: Fields) -> Answ
         cas,
         ignored,
     } = Put::parse(fields)?;
-    let backend = &backend.known_by(&("put", document::to_value(&document), cas));
+    // Its repeat may add a `cas`, so the hash has that of a put without one.
+    let backend = &backend.known_by(&("put", document::to_value(&document), None::<u64>));
     let write = |value, condition| store(backend, name, value, cas, condition);
     let written = plain::store(backend, name, (&document, cas), write);
     // The answer has the labels, so those are read beside the write if the last one found any.

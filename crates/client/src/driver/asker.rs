@@ -15,6 +15,8 @@ pub(crate) struct Asker {
     pub is_awaited: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
     /// A hash of what that program asked for.
     pub call: Option<[u8; 16]>,
+    /// For one write that may be sent under several ids. It is set once that has been overtaken.
+    pub series: Option<Arc<OnceLock<u64>>>,
     /// For requests that share one time-out.
     pub began: Option<Instant>,
     /// For requests that must all be one app's. The first answer sets it.

@@ -8,8 +8,9 @@ use std::{
 use bytes::Bytes;
 use kedge_core::{
     derive::DeriveRequest,
+    format::Format,
     frames::{Reply, Request, Which},
-    ids::{Hash, NodeId, Nonce},
+    ids::{NodeId, Nonce},
     limits::MAX_VALUE_BYTES,
     query::{Found, Query},
     write::{Action, Write, WriteId},
@@ -63,6 +64,7 @@ pub(crate) struct Identified {
     pub id: Option<WriteId>,
     nonce: Option<SharedNonce>,
     call: Option<[u8; 16]>,
+    series: Option<u64>,
     write: Write,
 }
 
@@ -114,12 +116,11 @@ impl Derive {
 
 impl Operation {
     pub fn write(write: Write, nonce: Option<SharedNonce>, asker: &Asker) -> Self {
-        // † A program that makes its call again can get a new key from its library, as from Python's and AWS's.
-        let has_key_in_hash = write.idempotency_key.is_some() && !write.action.repeat_may_differ();
-        let keyless = || Hash::of("kedge keyless write", &(&write.action, write.condition));
         Self::Write(Box::new(Identified {
             id: None,
-            call: (asker.call).or_else(|| has_key_in_hash.then(|| keyless().truncated())),
+            // † A program that makes its call again can add a condition, or get a new key from its library.
+            call: asker.call.or_else(|| write.intent()),
+            series: asker.series.as_ref().and_then(|it| it.get().copied()),
             nonce,
             write,
         }))
@@ -226,6 +227,7 @@ impl Operation {
                         // † Any program may make a write again once its outcome is unknown.
                         may_be_repeated: true,
                         call: write.call,
+                        series: write.series.filter(|_| lease.format >= Some(Format::V8)),
                         ..id
                     }
                 }),

@@ -227,6 +227,7 @@ fn all_frames() -> Vec<Frame<'static>> {
     all.extend(actions().into_iter().map(|action| Frame::Write {
         id: WriteId {
             may_be_repeated: false,
+            series: None,
             call: None,
             birth: 0,
             nonce,

@@ -112,6 +112,7 @@ fn a_node_that_has_forgotten_an_apps_changes_says_so() {
             let (id, write) = (
                 WriteId {
                     may_be_repeated: false,
+                    series: None,
                     call: None,
                     birth,
                     nonce: Nonce(rand::random()),

@@ -373,6 +373,7 @@ fn decide(script: &mut Script, caller: Caller, writes: Vec<Write>) -> Vec<Outcom
             caller: caller.clone(),
             id: WriteId {
                 may_be_repeated: false,
+                series: None,
                 call: None,
                 birth,
                 nonce: Nonce(Hash::of("id", &(birth, key)).truncated()),

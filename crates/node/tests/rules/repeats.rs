@@ -7,9 +7,10 @@ use kedge_core::{
     named::KeyChange,
     policy::{Caller, PolicyChange, Quota},
     revise::{Amendment, Revise},
+    session::ToNode,
     write::{Action, Condition, Outcome, Part, Write, WriteId},
 };
-use kedge_node::{ClientWrite, Forwarded, HashedWrite, Message};
+use kedge_node::{ClientWrite, Forwarded, HashedWrite, Message, Output};
 use kedge_testkit::script::*;
 
 use super::lifetimes::Scene;
@@ -32,13 +33,42 @@ impl Scene {
         }
     }
 
-    fn deliver(&mut self, job: ClientWrite) -> Outcome {
+    /// As this release's library sends it.
+    fn told(&self, write: &Write, series: Option<u64>) -> ClientWrite {
+        let mut job = self.attempt(caller(), write);
+        (job.id.call, job.id.series) = (write.intent(), series);
+        job
+    }
+
+    fn arrive(&mut self, ticket: u64, job: ClientWrite) {
         let (term, job) = (self.script.stamp.term, Some(job));
-        let writes = vec![Forwarded { ticket: 0, job }];
+        let writes = vec![Forwarded { ticket, job }];
         (self.script).hear(
             self.script.process(OTHER),
             Message::Forward { term, writes },
         );
+    }
+
+    /// What is decided in a tenth of a second, by ticket.
+    fn decided_soon(&mut self) -> Vec<(u64, Outcome)> {
+        let script = &mut self.script;
+        for _ in 0..10 {
+            script.pass(MOMENT);
+            (script.last_block().iter()).for_each(|block| script.anchor(block));
+            script.tell(ToNode::Notice(script.stamp));
+        }
+        let mut decided = Vec::new();
+        for output in (script.outputs).extract_if(.., |it| matches!(it, Output::Applied(_))) {
+            let Output::Applied(block) = output else {
+                continue;
+            };
+            decided.extend(block.receipts().iter().map(|it| (it.ticket, it.outcome)));
+        }
+        decided
+    }
+
+    fn deliver(&mut self, job: ClientWrite) -> Outcome {
+        self.arrive(0, job);
         let blocks = self.run();
         blocks
             .iter()
@@ -242,5 +272,126 @@ fn a_keyed_write_that_has_applied_is_never_told_that_it_was_overtaken() {
     scene.send(&put("off"));
     assert!(matches!(first, Outcome::Done { .. }));
     assert_eq!(scene.deliver(repeat), first);
+    assert_eq!(scene.deliver(held), Outcome::Overtaken);
+}
+
+#[test]
+fn a_repeat_may_add_a_condition_a_key_or_a_lifetime() {
+    let adding = |condition, write: &Write| Write {
+        condition,
+        idempotency_key: Some("added".into()),
+        ..write.clone()
+    };
+    let (value, ttl_seconds) = ("old".into(), Some(600));
+    let delete = always("db", Action::Delete);
+    let parts = [Part::put("db", "old"), Part::delete("other")];
+    let changed = Part {
+        condition: Condition::Present,
+        ..parts[0].clone()
+    };
+    for (late, repeat) in [
+        (put("old"), adding(Condition::Present, &put("old"))),
+        (put("old"), adding(Condition::Absent, &put("old"))),
+        (put("old"), always("db", Action::Put { value, ttl_seconds })),
+        (delete.clone(), adding(Condition::Present, &delete)),
+        (
+            Write::batch(parts.to_vec()),
+            Write::batch(vec![parts[1].clone(), changed]),
+        ),
+    ] {
+        let mut scene = Scene::new();
+        scene.write(put("first"));
+        let held = [scene.told(&late, None), scene.attempt(caller(), &late)];
+        scene.deliver(scene.told(&repeat, None));
+        scene.write(put("new")).into_result().unwrap();
+        assert_eq!(held.map(|it| scene.deliver(it)), [Outcome::Overtaken; 2]);
+    }
+}
+
+#[test]
+fn a_write_that_names_the_last_change_is_not_overtaken() {
+    let mut scene = Scene::new();
+    let birth = scene.script.stamp.head.height;
+    scene.deliver(scene.told(&put("on"), None));
+    let version = scene.write(put("off")).into_result().unwrap();
+    let mut job = scene.told(
+        &Write {
+            condition: Condition::Version(version),
+            ..put("on")
+        },
+        None,
+    );
+    job.id.birth = birth;
+    scene.deliver(job).into_result().unwrap();
+}
+
+fn lock() -> Write {
+    Write::new("db", Action::put("held"), Condition::Absent)
+}
+
+/// A near worker takes the lock and frees it, while far ones of these series are on their way.
+fn with_overtaken(series: &[Option<u64>]) -> Scene {
+    let mut scene = Scene::new();
+    let far = Vec::from_iter(series.iter().map(|it| scene.told(&lock(), *it)));
+    scene
+        .deliver(scene.told(&lock(), None))
+        .into_result()
+        .unwrap();
+    scene
+        .write(always("db", Action::Delete))
+        .into_result()
+        .unwrap();
+    far.into_iter().for_each(|it| scene.arrive(0, it));
+    assert_eq!(
+        scene.decided_soon(),
+        vec![(0, Outcome::Overtaken); series.len()]
+    );
+    scene
+}
+
+#[test]
+fn the_same_writes_wait_for_those_that_were_overtaken_twice_and_the_first_of_those_wins() {
+    let mut scene = with_overtaken(&[Some(1), Some(2)]);
+    scene.arrive(3, scene.told(&lock(), None));
+    scene.arrive(2, scene.told(&lock(), Some(2)));
+    scene.arrive(4, scene.told(&always("other", Action::put("held")), None));
+    assert!(matches!(
+        scene.decided_soon()[..],
+        [(4, Outcome::Done { .. })]
+    ));
+    scene.arrive(1, scene.told(&lock(), Some(1)));
+    let decided = scene.decided_soon();
+    let version = decided[0].1.into_result().unwrap();
+    let taken = Outcome::VersionMismatch {
+        current: Some(version),
+    };
+    assert_eq!(
+        decided,
+        [(1, Outcome::Done { version }), (2, taken), (3, taken)]
+    );
+}
+
+#[test]
+fn they_wait_only_for_a_while_and_not_for_a_first_attempt() {
+    for (series, tenths) in [(None, 0..1), (Some(1), 3..6)] {
+        let mut scene = with_overtaken(&[series]);
+        scene.arrive(0, scene.told(&lock(), None));
+        let waited = (0..10).position(|_| !scene.decided_soon().is_empty());
+        assert!(waited.is_some_and(|it| tenths.contains(&it)), "{waited:?}");
+    }
+}
+
+#[test]
+fn a_write_that_comes_back_too_late_undoes_nothing() {
+    let mut scene = with_overtaken(&[Some(1)]);
+    let held = scene.told(&lock(), Some(1));
+    scene
+        .deliver(scene.told(&lock(), None))
+        .into_result()
+        .unwrap();
+    scene
+        .write(always("db", Action::Delete))
+        .into_result()
+        .unwrap();
     assert_eq!(scene.deliver(held), Outcome::Overtaken);
 }

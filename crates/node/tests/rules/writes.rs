@@ -443,6 +443,7 @@ fn request_write_born(script: &mut Script, name: &str, nonce: u128, birth: u64) 
         floor: script.view.epoch,
         id: Some(WriteId {
             may_be_repeated: false,
+            series: None,
             call: None,
             birth,
             nonce: Nonce(nonce.to_le_bytes()),

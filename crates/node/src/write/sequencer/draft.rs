@@ -5,6 +5,7 @@ mod append;
 mod bin;
 mod decided;
 mod forgotten;
+mod gatherings;
 mod hiding;
 mod idle_answers;
 mod import;
@@ -27,6 +28,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use decided::{Decided, WriteKey};
+use gatherings::Gatherings;
 use hashbrown::HashMap;
 use kedge_core::{
     clock::Span,
@@ -53,6 +55,7 @@ use super::{
     recall::Recall,
 };
 use crate::{
+    context::Context,
     message::{ClientWrite, Forwarded},
     write::receipts::Receipts,
 };
@@ -99,6 +102,7 @@ pub(super) struct Draft {
     mounts: mounts::Mounts,
     decided: Decided,
     repeats: Repeats,
+    gatherings: Gatherings,
     idle_deletes: idle_answers::IdleDeletes,
 }
 
@@ -149,6 +153,7 @@ impl Draft {
             idle_deletes: Default::default(),
             decided: Decided::new(receipts.iter()),
             repeats: Repeats::new(receipts.iter(), base.height),
+            gatherings: Gatherings::default(),
         }
     }
 
@@ -169,6 +174,20 @@ impl Draft {
 
     /// Gives the write a receipt, or none if it can't be decided yet; its sender then asks again.
     pub fn take(&mut self, forwarded: Forwarded, facts: &Facts<'_>) {
+        self.take_or_gather(forwarded, true, facts);
+    }
+
+    pub fn has_gathered_write(&mut self, cx: &mut Context) -> bool {
+        self.gatherings.has_released(cx)
+    }
+
+    /// Decides the next write that has waited for others like it, if there is one.
+    pub fn take_gathered_write(&mut self, facts: &Facts<'_>) -> bool {
+        let write = self.gatherings.next_released();
+        (write.map(|it| self.take_or_gather(it, false, facts))).is_some()
+    }
+
+    fn take_or_gather(&mut self, forwarded: Forwarded, may_wait: bool, facts: &Facts<'_>) {
         self.bytes += forwarded.weight();
         let mut receipt = Receipt {
             ticket: forwarded.ticket,
@@ -197,6 +216,9 @@ impl Draft {
                 None if job.id.birth < facts.receipts_since => Outcome::IdTooOld,
                 // † A recovery can lower the head. A receipt at or below the birth could be forgotten unnoticed.
                 None if job.id.birth > self.header.height => Outcome::IdTooOld,
+                None if may_wait && self.must_wait((job, app_id), &receipt, facts) => {
+                    return self.gatherings.join(receipt.request, forwarded);
+                }
                 None => match self.decide(job, app, &receipt, facts) {
                     Some(outcome) => outcome,
                     None => return self.keep(forwarded),

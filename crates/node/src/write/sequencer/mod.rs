@@ -341,7 +341,8 @@ impl Sequencer {
                 || height <= self.settled()
                 || inbox.bytes() >= self.window.block_bytes()
                 || self.made_at.is_none_or(|at| cx.due(at + spacing)));
-        if !is_beat_due && !is_work_due && !self.draft.has_reserved_write(facts) {
+        let has_waited = self.draft.has_gathered_write(cx) || self.draft.has_reserved_write(facts);
+        if !is_beat_due && !is_work_due && !has_waited {
             return;
         }
         self.draft.note_mounts(facts);
@@ -355,9 +356,13 @@ impl Sequencer {
         while self.draft.bytes < self.window.block_bytes() && self.draft.has_reserved_write(facts) {
             self.draft.take_reserved_write(facts);
         }
-        while self.draft.bytes < self.window.block_bytes()
-            && let Some(write) = inbox.take(self.term, self.window.barred())
-        {
+        while self.draft.bytes < self.window.block_bytes() {
+            if self.draft.take_gathered_write(facts) {
+                continue;
+            }
+            let Some(write) = inbox.take(self.term, self.window.barred()) else {
+                break;
+            };
             if let Some(job) = &write.job {
                 self.window.on_taken(&job.caller.app, write.weight());
             }

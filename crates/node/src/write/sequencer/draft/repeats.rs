@@ -8,7 +8,7 @@ use kedge_core::{
     audit::Verb,
     ids::{AppId, Hash},
     log::Key,
-    write::{Outcome, Receipt, Write},
+    write::{Condition, Outcome, Receipt, Write},
 };
 
 use super::{DigestKey, Draft, Facts};
@@ -55,14 +55,19 @@ fn counts(receipt: &Receipt) -> bool {
     binds(receipt) && receipt.outcome != Outcome::Overtaken && receipt.request.starts_with(&MARK)
 }
 
-/// For [`Receipt::request`]. It covers the app, or one app could test what another has written.
+/// For [`Receipt::request`].
 pub(super) fn request_of(job: &ClientWrite, app: AppId, key: &DigestKey) -> [u8; 16] {
-    const DOMAIN: &str = "kedge repeated request";
-    if !job.id.may_be_repeated {
-        return job.hashed.request_hash;
+    match job.id.may_be_repeated {
+        true => mark_of(job, job.id.call, app, key),
+        false => job.hashed.request_hash,
     }
+}
+
+/// It covers the app, or one app could test what another has written.
+fn mark_of(job: &ClientWrite, call: Option<[u8; 16]>, app: AppId, key: &DigestKey) -> [u8; 16] {
+    const DOMAIN: &str = "kedge repeated request";
     let Write { name, action, .. } = &job.hashed.write;
-    let mut request: [u8; 16] = match job.id.call {
+    let mut request: [u8; 16] = match call {
         // Keyed, since a receipt must not confirm a guess at a value.
         Some(call) => Hash::of(DOMAIN, &(app, Some(key.value_hash(&call)), name)).truncated(),
         None if action.repeat_may_differ() => {
@@ -74,6 +79,14 @@ pub(super) fn request_of(job: &ClientWrite, app: AppId, key: &DigestKey) -> [u8;
     request
 }
 
+fn key_of(app: AppId, (verb, name): (Verb, &str)) -> Key {
+    match verb {
+        Verb::Key(_) => Key::named(app, name),
+        _ if name.is_empty() => Key::settings(app),
+        _ => Key::secret(app, name),
+    }
+}
+
 impl Draft {
     /// Whether its repeat may have been decided already, and it could undo what has come since.
     pub(super) fn is_overtaken(
@@ -82,11 +95,42 @@ impl Draft {
         receipt: &Receipt,
         facts: &Facts<'_>,
     ) -> bool {
-        let last = (job.id.may_be_repeated).then(|| self.repeats.0.get(&receipt.request));
-        last.flatten().is_some_and(|last| {
-            last.undone_at > job.id.birth
-                || (last.height > job.id.birth && self.has_changed_since(last, job, app, facts))
-        })
+        if !job.id.may_be_repeated {
+            return false;
+        }
+        // † An agent of 0.7.0 tells no intent, and may be upgraded before the repeat.
+        let untold = job.id.call.is_none().then(|| job.hashed.write.intent());
+        let untold = (untold.flatten()).map(|it| mark_of(job, Some(it), app, &self.digest_key));
+        let requests = [receipt.request].into_iter().chain(untold);
+        requests
+            .filter_map(|it| self.repeats.0.get(&it))
+            .any(|last| {
+                last.undone_at > job.id.birth
+                    || (last.height > job.id.birth && self.has_changed_since(last, job, app, facts))
+            })
+            && !self.follows_last_change(job, app, facts)
+    }
+
+    /// Whether it would overtake one that is on its way back. One that is overtaken itself must first come back too.
+    pub(super) fn must_wait(
+        &self,
+        write: (&ClientWrite, AppId),
+        receipt: &Receipt,
+        facts: &Facts<'_>,
+    ) -> bool {
+        self.gatherings.is_open(&receipt.request) && !self.is_overtaken(write, receipt, facts)
+    }
+
+    /// Its author knew of that change, so it is no later one.
+    fn follows_last_change(&self, job: &ClientWrite, app: AppId, facts: &Facts<'_>) -> bool {
+        let Write {
+            name,
+            action,
+            condition,
+            ..
+        } = &job.hashed.write;
+        let last = self.record(&key_of(app, (Verb::of(action), name)), facts);
+        last.is_some_and(|it| *condition == Condition::Version(it.version))
     }
 
     /// `version` was the last before its decision.
@@ -98,6 +142,9 @@ impl Draft {
         facts: &Facts<'_>,
     ) {
         self.repeats.forget_through(facts.receipts_since);
+        if let (Outcome::Overtaken, Some(series)) = (receipt.outcome, job.id.series) {
+            self.gatherings.await_return(receipt.request, series);
+        }
         if !counts(receipt) {
             return;
         }
@@ -126,12 +173,7 @@ impl Draft {
         facts: &Facts<'_>,
     ) -> bool {
         Verb::each(&job.hashed.write).any(|(verb, name)| {
-            let key = match verb {
-                Verb::Key(_) => Key::named(app, name),
-                _ if name.is_empty() => Key::settings(app),
-                _ => Key::secret(app, name),
-            };
-            match self.record(&key, facts) {
+            match self.record(&key_of(app, (verb, name)), facts) {
                 // † Its caller has been answered by the repeat, and has gone on.
                 Some(record) => record.version > last.version,
                 None => verb != Verb::Delete,
