@@ -28,6 +28,11 @@ impl AuditHead {
     pub fn chain_of_sum(node: NodeId) -> Nonce {
         Nonce(node.0)
     }
+
+    /// Whether its chain has come at least as far as `other`.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.chain == other.chain && self.batches >= other.batches
+    }
 }
 
 /// Opens one node's trail, and nothing else that its per-node key protects.

@@ -108,6 +108,10 @@ impl Replicas {
         best.unwrap_or(0) as u8
     }
 
+    pub fn all(&self) -> impl Iterator<Item = u8> + use<> {
+        0..self.slots.len() as u8
+    }
+
     pub fn on_stand(&mut self, slot: u8, now: Duration) {
         if let Some(replica) = self.slots.get_mut(usize::from(slot)) {
             replica.stood = Some(now);

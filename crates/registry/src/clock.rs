@@ -13,6 +13,7 @@ const MAX_BORROWED_STEP: Duration = Duration::from_millis(500);
 const STOPPED_AFTER_BATCHES: u32 = 4;
 
 /// Never falls. While the host's clock stands still, it follows those of nodes and other replicas.
+/// While that crawls, it keeps up as the consensus group's timers do.
 #[derive(Default)]
 pub(crate) struct Timer {
     steady: Steady,
@@ -21,6 +22,7 @@ pub(crate) struct Timer {
     batch_is_counted: bool,
     /// For each sender since the reading last changed: its clock, and our time by that clock.
     witnesses: BTreeMap<IncarnationId, (u64, Duration)>,
+    made_up: Duration,
 }
 
 impl Timer {
@@ -37,6 +39,12 @@ impl Timer {
             self.batches = 0;
             self.witnesses.clear();
         }
+    }
+
+    /// Takes [`kedge_consensus::Replica::time_made_up`].
+    pub fn keep_up(&mut self, made_up: Duration) {
+        let step = made_up - std::mem::replace(&mut self.made_up, made_up);
+        self.steady.advance_to(self.now() + step);
     }
 
     pub fn end_batch(&mut self) {

@@ -218,6 +218,10 @@ impl Node {
             Some(ViewUpdate::Whole(_)) => false,
         };
         let Some(round) = self.rounds.close(id, lacks_view, self.cx.now) else {
+            // † The answers that end its rounds may all lack the anchor. But another history's is none.
+            if self.is_of_this_branch(&stamp) && stamp.era == self.cx.view.era {
+                self.rounds.trail.on_anchored(audit_head, &self.cx);
+            }
             return;
         };
         self.replicas.forgive(slot);

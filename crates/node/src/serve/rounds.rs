@@ -25,6 +25,7 @@ const MIN_PATIENCE: Duration = Duration::from_millis(90);
 const MAX_PATIENCE: Duration = Duration::from_secs(1);
 /// Far more than can start within [`MAX_PATIENCE`] at the usual spacing.
 const MAX_OPEN: usize = 256;
+const NO_ROUND: u64 = 0;
 
 pub(crate) struct Rounds {
     next: u64,
@@ -40,6 +41,8 @@ pub(crate) struct Rounds {
     jitter: Duration,
     reported_at: Duration,
     reported_lag: Duration,
+    /// When all replicas last got a report.
+    spread_at: Duration,
     pub trail: Trail,
 }
 
@@ -55,7 +58,7 @@ pub(crate) struct Round {
 impl Rounds {
     pub fn new() -> Self {
         Self {
-            next: 1,
+            next: NO_ROUND + 1,
             answered: 0,
             answered_from: Duration::ZERO,
             spent_before: 0,
@@ -67,6 +70,7 @@ impl Rounds {
             reported_at: Duration::ZERO,
             trail: Trail::default(),
             reported_lag: Duration::ZERO,
+            spread_at: Duration::ZERO,
         }
     }
 
@@ -161,7 +165,10 @@ impl Rounds {
         cx: &mut Context,
     ) {
         let slot = replicas.best(cx.now);
+        let second = second.filter(|it| takes_stand && *it != slot);
         if let Some(report) = &report {
+            let others = (replicas.all()).filter(|it| *it != slot && Some(*it) != second);
+            self.spread(report, others, cx);
             self.trail.on_reported(report.audit, cx);
             self.reported_at = cx.now;
             self.reported_lag = cx.gate.counters.lag().unwrap_or_default();
@@ -188,11 +195,32 @@ impl Rounds {
                 takes_stand,
             })
         };
-        cx.tell_registry(slot, confirm(report));
-        if let Some(other) = second.filter(|it| takes_stand && *it != slot) {
-            cx.tell_registry(other, confirm(None));
+        cx.tell_registry(slot, confirm(report.clone()));
+        // † With the report too. While its answers come first, nothing shows that the other has fallen silent.
+        if let Some(other) = second {
+            cx.tell_registry(other, confirm(report));
         }
         cx.due(cx.now + MIN_PATIENCE);
+    }
+
+    /// Their answers end no round, and bring no view. They only name the trail's anchor.
+    fn spread(&mut self, report: &Report, to: impl Iterator<Item = u8>, cx: &mut Context) {
+        let is_due = cx.now >= self.spread_at + REPORT_PERIOD || self.trail.is_report_due(cx);
+        // † One replica can answer every round, and yet pass on no report, or name no anchor.
+        if !(self.trail.is_slow() && is_due) {
+            return;
+        }
+        self.spread_at = cx.now;
+        for slot in to {
+            let confirm = Confirm {
+                id: NO_ROUND,
+                epoch: u64::MAX,
+                nonces: None,
+                report: Some(report.clone()),
+                takes_stand: false,
+            };
+            cx.tell_registry(slot, ToRegistry::Confirm(confirm));
+        }
     }
 
     /// Takes the round that a replica has answered, unless a later one was answered first.

@@ -8,6 +8,8 @@ use crate::context::Context;
 
 /// In cluster time. It takes about a second, and up to two more while the registry's leader is replaced.
 const ANCHORED_WITHIN_MS: u64 = 4000;
+/// By then the replica that is asked should have named it, and there is still time to go by the others.
+const SLOW_AFTER_MS: u64 = 1500;
 /// The longest between two reports, in cluster time.
 const REPORTED_WITHIN_MS: u64 = 1000;
 
@@ -21,6 +23,8 @@ pub(crate) struct Trail {
     anchored: Option<AuditHead>,
     /// Whether the registry knows that this process has a trail, or could not have said so.
     is_known: bool,
+    /// Cluster time at the last confirm.
+    now_ms: u64,
 }
 
 impl Trail {
@@ -40,6 +44,15 @@ impl Trail {
         cx.gate.is_trail_unanchored() && cx.gate.audit_head().is_some()
     }
 
+    /// Whether every replica should get the reports, since the usual one may be at fault.
+    pub fn is_slow(&self) -> bool {
+        self.waited_ms() >= SLOW_AFTER_MS
+    }
+
+    fn waited_ms(&self) -> u64 {
+        (self.unanchored.front()).map_or(0, |it| self.now_ms.abs_diff(it.1))
+    }
+
     pub fn on_confirmed(
         &mut self,
         anchored: Option<AuditHead>,
@@ -51,19 +64,23 @@ impl Trail {
             return cx.gate.is_trail_unanchored.store(false, SeqCst);
         }
         // † A log that anchors nothing stops cluster time too.
-        let now_ms = now.map_or(time_ms, |it| it.earliest_ms);
+        self.now_ms = now.map_or(time_ms, |it| it.earliest_ms);
         let last = self.unanchored.back().map(|it| it.0).or(self.anchored);
         let sealed = cx.gate.audit_head().filter(|it| Some(*it) != last);
-        self.unanchored.extend(sealed.map(|it| (it, now_ms)));
+        self.unanchored.extend(sealed.map(|it| (it, self.now_ms)));
+        self.on_anchored(anchored, cx);
+    }
+
+    /// Answers may come in any order, and from replicas that are behind.
+    pub fn on_anchored(&mut self, anchored: Option<AuditHead>, cx: &Context) {
         if let Some(head) = anchored {
-            let is_covered = |it: &AuditHead| it.chain == head.chain && it.batches <= head.batches;
-            let last_covered = self.unanchored.iter().rposition(|it| is_covered(&it.0));
+            let head = self.anchored.filter(|it| it.covers(&head)).unwrap_or(head);
+            let last_covered = self.unanchored.iter().rposition(|it| head.covers(&it.0));
             self.unanchored.drain(..last_covered.map_or(0, |it| it + 1));
-            (self.anchored, self.is_known) = (anchored, true);
+            (self.anchored, self.is_known) = (Some(head), true);
         }
         // † Hosts can keep the reports from the registry's leader, or stop the clock by which it anchors them.
-        let is_late =
-            (self.unanchored.front()).is_some_and(|it| now_ms.abs_diff(it.1) > ANCHORED_WITHIN_MS);
+        let is_late = self.waited_ms() > ANCHORED_WITHIN_MS;
         // † Or a host could boot a node, read and kill it, and its trail would pass for whole.
         let is_unanchored = is_late || !self.is_known;
         // Clients' threads share its cache line.

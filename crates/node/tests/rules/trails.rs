@@ -5,8 +5,9 @@ use kedge_core::{
     clock::Span,
     format::Format,
     ids::{Hash, Nonce},
-    session::Confirmed,
+    session::{Confirm, Confirmed, Horizon, ToNode, ToRegistry},
 };
+use kedge_node::{Event, Output, Request};
 use kedge_testkit::script::*;
 
 fn head(chain: u8, batches: u64) -> AuditHead {
@@ -92,4 +93,83 @@ fn a_node_reports_its_trail_by_cluster_time_too() {
         [1000, 0, 1000].map(&mut is_reported_after),
         [true, false, true]
     );
+}
+
+/// Its second head has waited this long, and the first is anchored.
+fn after_waiting(ms: u64) -> Script {
+    let mut script = Script::serving();
+    script.node.gate().set_audit_head(head(1, 2));
+    assert!(!waits_after(&mut script, Some(head(1, 1)), None));
+    script.stamp.time_ms += ms;
+    waits_after(&mut script, Some(head(1, 1)), None);
+    script
+}
+
+/// With the slot to which each went.
+fn reports(script: &Script) -> Vec<(u8, Confirm)> {
+    let confirms = script.outputs.iter().filter_map(|it| match it {
+        Output::Registry {
+            slot,
+            message: ToRegistry::Confirm(confirm),
+        } => Some((*slot, confirm.clone())),
+        _ => None,
+    });
+    confirms.filter(|it| it.1.report.is_some()).collect()
+}
+
+#[test]
+fn an_answer_that_another_has_overtaken_still_names_the_anchor() {
+    let mut script = after_waiting(5000);
+    let round = script.begin_round().id;
+    let mut waits_after = |audit_head, leap| {
+        let mut confirmed = script.confirmed(round);
+        confirmed.audit_head = audit_head;
+        confirmed.stamp.epoch += leap;
+        script.answer(confirmed);
+        script.node.gate().is_trail_unanchored()
+    };
+    assert!(waits_after(None, 0));
+    assert!(waits_after(Some(head(1, 2)), 1 << 30), "another history");
+    assert!(!waits_after(Some(head(1, 2)), 0));
+}
+
+#[test]
+fn a_replica_that_is_behind_takes_no_anchor_back() {
+    let mut script = after_waiting(0);
+    for named in [head(1, 2), head(1, 1), head(1, 1), head(1, 1)] {
+        assert!(!waits_after(&mut script, Some(named), None));
+        script.stamp.time_ms += 5000;
+    }
+}
+
+#[test]
+fn every_replica_gets_the_reports_well_before_reads_wait() {
+    for (waited_ms, replicas) in [(1000, 1), (2000, 3)] {
+        let mut script = after_waiting(waited_ms);
+        script.now += SECOND / 4;
+        script.begin_round();
+        let reports = reports(&script);
+        assert_eq!(reports.len(), replicas);
+        // The first that went is no round, if there are several.
+        script.answer(script.confirmed(reports[0].1.id));
+        script.stamp.time_ms += 5000;
+        assert!(!waits_after(&mut script, None, None));
+    }
+}
+
+#[test]
+fn a_replica_that_is_asked_for_a_derives_sake_gets_the_report_too() {
+    let mut script = Script::serving();
+    script.now += SECOND / 4;
+    script.begin_round();
+    let usual = reports(&script)[0].0;
+    script.now += SECOND / 16;
+    let (slot, message) = ((usual + 1) % 3, ToNode::Stands(0, Horizon::default()));
+    script.handle(Event::Registry { slot, message });
+    script.node.gate().set_audit_head(head(1, 1));
+    script.outputs.clear();
+    script.handle(Event::Request(Request::Stand { token: 1 }));
+    script.pass(MOMENT);
+    let slots = Vec::from_iter(reports(&script).iter().map(|it| it.0));
+    assert_eq!(slots, [usual, slot]);
 }

@@ -43,6 +43,7 @@ mod roll;
 mod stands;
 mod terms;
 mod time;
+mod trails;
 mod trust;
 mod vault;
 mod witnessed;
