@@ -271,19 +271,25 @@ fn a_secret_expires_though_the_sequencers_clock_stands_still() -> Checked {
     world.lifetimes_end()
 }
 
+/// And only if they have not outvoted it before, which takes them under 6 s.
 #[test]
 fn a_slow_replica_holds_time_back_only_while_the_right_ones_are_no_majority() -> Checked {
-    let mut world = cluster(3, 0)?;
-    let lag_ms = |world: &World| true_wall_ms(world.now) - world.stamp().unwrap().time_ms;
-    world.machines[0].clock.set_rate(world.now, 20);
-    world.run_for(6 * SECOND)?;
-    assert!(lag_ms(&world) < 1000);
-    world.end_all(2, Ending::Kill);
-    world.run_for(8 * SECOND)?;
-    assert!(lag_ms(&world) > 3000, "{}", lag_ms(&world));
-    world.boot(2);
-    world.run_for(3 * SECOND)?;
-    assert!(lag_ms(&world) < 1000);
+    for (seconds_before, is_outvoted) in [(6, true), (1, false)] {
+        let mut world = cluster(3, 0)?;
+        let lag_ms = |world: &World| true_wall_ms(world.now) - world.stamp().unwrap().time_ms;
+        world.machines[0].clock.set_rate(world.now, 20);
+        world.run_for(seconds_before * SECOND)?;
+        assert!(lag_ms(&world) < 1000);
+        let leader = world.processes[world.leader().unwrap()].registry().unwrap();
+        assert_eq!(leader.status().wrong_clocks == [0], is_outvoted);
+        world.end_all(2, Ending::Kill);
+        world.run_for(8 * SECOND)?;
+        let lags_ms = if is_outvoted { 0..1000 } else { 3001..9000 };
+        assert!(lags_ms.contains(&lag_ms(&world)), "{}", lag_ms(&world));
+        world.boot(2);
+        world.run_for(3 * SECOND)?;
+        assert!(lag_ms(&world) < 1000);
+    }
     Ok(())
 }
 
