@@ -22,7 +22,9 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [A follower with a hung disk got one MiB of the log](../bugs/a-hung-follower-got-one-mib.md) | 0.8.0 | current |
 | [A deaf leader kept its followers](../bugs/a-deaf-leader-kept-its-followers.md) | 0.8.0 | current |
+| [A replica with a crawling clock kept the lead](../bugs/a-crawling-clock-kept-the-lead.md) | 0.8.0 | current |
 | [One replica took all of a region's logins](../bugs/one-replica-took-a-regions-logins.md) | 0.7.0 | current |
 | [Logins without a leader lasted a second](../bugs/logins-without-a-leader-lasted-a-second.md) | 0.7.0 | current |
 | [A second missed pause left the old votes standing](../bugs/a-second-missed-pause-left-old-votes.md) | 0.7.0 | current |
