@@ -11,6 +11,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from urllib.parse import urlsplit
 
 import hvac
@@ -401,3 +402,28 @@ def test_tokens_and_their_ends_outlast_a_cold_start(tmp_path):
         assert at_each_node(cluster, kept.token) == {"a"}
         [refusal] = at_each_node(cluster, ended.token)
         assert "it has ended" in refusal
+
+
+def test_a_login_and_a_refused_token_keep_their_request_id(opened):
+    url, login = opened["nodes"][0]["vault_url"], f"auth/{vault_port.ISSUER}/login"
+    asked = {
+        "a-login": ("POST", login, {"jwt": vault_port.proof_for("demo")}, 200),
+        "a-bad-login": ("POST", login, {"jwt": "a.b.c"}, 403),
+        "a-bad-token": ("GET", "secret/data/db", None, 403),
+    }
+    eventually(lambda: logged_in(opened))
+    session = client_at(url, opened).session
+    for name, (method, path, body, status) in asked.items():
+        headers = {"X-Request-Id": name, "X-Vault-Token": "mistyped"}
+        options = {"json": body, "headers": headers, "verify": opened["ca"]}
+        answer = eventually(
+            partial(session.request, method, f"{url}/v1/{path}", **options)
+        )
+        assert answer.headers["X-Request-Id"] == name
+        assert answer.status_code in (status, 503)
+
+    def recorded():
+        lines = kedge(opened["admin"], "audit", "export").splitlines()
+        return {json.loads(it).get("request_id") for it in lines}
+
+    wait_until(lambda: asked.keys() <= recorded())

@@ -110,6 +110,7 @@ pub async fn serve(
     drop(listeners);
     stopping.send_replace(true);
     let _ = tokio::time::timeout(DRAIN, places.all_free()).await;
+    agent.backend.repeats.hand_on().await;
 }
 
 struct Agent {

@@ -36,8 +36,9 @@ struct Call {
 impl Repeats {
     /// With the calls that an earlier agent has noted in `file`.
     pub fn new(client: &Client, file: Option<CallsFile>) -> Self {
-        let noted = file.iter().flat_map(CallsFile::read);
-        let older = noted.filter_map(|Note { id, app, at }| {
+        let noted = Vec::from_iter(file.iter().flat_map(CallsFile::read));
+        let notes = file.map(|it| Notes::at(it, &noted));
+        let older = noted.into_iter().filter_map(|Note { id, app, at }| {
             let (client, open, at) = (client.for_one_app(Some(&app)), 0, at?);
             Some((
                 id,
@@ -51,7 +52,14 @@ impl Repeats {
         });
         Self {
             calls: [HashMap::new(), older.collect()].into(),
-            notes: file.map(Notes::at),
+            notes,
+        }
+    }
+
+    /// At a stop, since the file may have been removed a moment ago.
+    pub async fn hand_on(&self) {
+        if let Some(notes) = &self.notes {
+            notes.add(None).await;
         }
     }
 
@@ -143,7 +151,7 @@ impl Repeats {
         at: Option<Duration>,
     ) -> Option<impl Future<Output = bool> + use<>> {
         let app = client.only_app()?.into();
-        Some(self.notes.as_ref()?.add(Note { id, app, at }))
+        Some(self.notes.as_ref()?.add(Some(Note { id, app, at })))
     }
 }
 

@@ -17,7 +17,7 @@ use tokio::{
 use crate::{local::Local, reach};
 
 /// A cleaner may empty a folder for temporary files, and systemd removes one that two units share.
-const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct SocketFile {
     pub path: PathBuf,

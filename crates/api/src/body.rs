@@ -53,8 +53,10 @@ impl hyper::body::Body for Body {
     }
 }
 
-pub struct BodyReader<B = Incoming> {
+pub struct BodyReader<B = Incoming, P = fn(usize) -> Result<(), Error>> {
     body: B,
+    pay: P,
+    paid_bytes: usize,
     limit: usize,
     read: Vec<u8>,
     ended: bool,
@@ -68,12 +70,37 @@ impl<B: hyper::body::Body<Data = Bytes> + Unpin> BodyReader<B> {
         }
         Ok(Self {
             ended: body.is_end_stream(),
+            pay: |_| Ok(()),
+            paid_bytes: body.size_hint().exact().unwrap_or(0) as usize,
             body,
             limit,
             read: Vec::new(),
         })
     }
 
+    /// Its length, or 0 if it comes without one.
+    pub fn declared_bytes(&self) -> usize {
+        self.paid_bytes
+    }
+
+    /// `pay` is asked for more bytes whenever the body outgrows those that were declared or paid for.
+    pub fn paid_by<P: FnMut(usize) -> Result<(), Error>>(self, pay: P) -> BodyReader<B, P> {
+        BodyReader {
+            body: self.body,
+            pay,
+            paid_bytes: self.paid_bytes,
+            limit: self.limit,
+            read: self.read,
+            ended: self.ended,
+        }
+    }
+}
+
+impl<B, P> BodyReader<B, P>
+where
+    B: hyper::body::Body<Data = Bytes> + Unpin,
+    P: FnMut(usize) -> Result<(), Error>,
+{
     /// The most memory that the body can take.
     pub fn most_bytes(&self) -> usize {
         let declared = self.body.size_hint().exact();
@@ -104,8 +131,14 @@ impl<B: hyper::body::Body<Data = Bytes> + Unpin> BodyReader<B> {
             let frame = frame.map_err(|_| invalid("the body is malformed or was cut short"))?;
             self.ended = frame.is_none() || self.body.is_end_stream();
             if let Some(data) = frame.as_ref().and_then(Frame::data_ref) {
-                if self.read.len() + data.len() > self.limit {
+                let length = self.read.len() + data.len();
+                if length > self.limit {
                     return Poll::Ready(Err(too_large(self.limit)));
+                }
+                if length > self.paid_bytes {
+                    let room = self.limit.min(2 * length);
+                    (self.pay)(room - self.paid_bytes)?;
+                    self.paid_bytes = room;
                 }
                 self.read.extend_from_slice(data);
             }

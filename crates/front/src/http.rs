@@ -220,7 +220,17 @@ impl<'a> Exchange<'a> {
     async fn answer(&self, route: Route, raw: &mut impl RequestBody) -> Result<Response, Error> {
         let (client, call, limit) = (self.client, self.call, route.body_limit());
         let body = BodyReader::new(&mut *raw, limit.unwrap_or(usize::MAX))?;
-        let held = client.hold(limit.map_or(0, |_| body.most_bytes()))?;
+        // A write's memory can outlast its request, so that is taken whole.
+        let is_write = matches!(op_of(&route), Op::Put | Op::Delete);
+        let first = match is_write {
+            true => body.most_bytes(),
+            false => body.declared_bytes(),
+        };
+        let (held, mut grown) = (client.hold(limit.map_or(0, |_| first))?, Vec::new());
+        let body = body.paid_by(|more| {
+            grown.extend((!is_write).then(|| client.hold(more)).transpose()?);
+            Ok(())
+        });
         match route {
             Route::Derive => self.derive(raw).await,
             Route::Batch => self.batch(body.finish(call.deadline()).await?).await,

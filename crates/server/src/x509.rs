@@ -99,6 +99,8 @@ impl Ca {
     ) -> Result<Vec<u8>> {
         let key = SubjectPublicKeyInfo::from_der(spki).context("the TLS key is not valid")?;
         let mut params = leaf("Kedge key node", ExtendedKeyUsagePurpose::ServerAuth);
+        // A zone file's last dot is no part of a certificate's name (RFC 5280, 4.2.1.6).
+        let names = Vec::from_iter(names.iter().map(|it| it.trim_end_matches('.').into()));
         params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
         let end =
             expires_ms.and_then(|ms| OffsetDateTime::from_unix_timestamp((ms / 1000) as i64).ok());

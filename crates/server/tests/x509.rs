@@ -28,7 +28,7 @@ fn any_holder_of_the_root_certifies_a_node_for_its_names_alone() {
     )
     .build()
     .unwrap();
-    let names = ["10.0.0.9", "::1", "keys.example"].map(String::from);
+    let names = ["10.0.0.9", "::1", "keys.example", "zone.example."].map(String::from);
     let certificate = Ca::for_nodes(&root)
         .issue_node(&BootKey::generate().spki(), &names, None)
         .unwrap()
@@ -40,7 +40,7 @@ fn any_holder_of_the_root_certifies_a_node_for_its_names_alone() {
             .is_ok()
     };
     assert!(names.iter().all(|name| is_for(name)));
-    assert!(!is_for("other.example"));
+    assert!(is_for("zone.example") && !is_for("other.example"));
 }
 
 #[test]

@@ -57,7 +57,7 @@ impl Log {
     }
 
     pub fn record_stranger(&self, event: Event<'_>) {
-        self.record_of("", "", "", event);
+        self.record_traced("", "", event);
     }
 
     pub fn minute(&self, from: IpAddr, minute: &Minute) {
@@ -68,15 +68,25 @@ impl Log {
                 is_renewal,
                 ..
             } => {
-                self.record_of(
+                self.record_traced(
                     app.as_str(),
                     instance,
-                    "",
                     Event::Certified { from, is_renewal },
                 );
             }
             Minute::Refused(ref why) => self.record_stranger(Event::PetitionRefused { from, why }),
         }
+    }
+
+    /// With the id of the request that is running, if there is one.
+    fn record_traced(&self, app: &str, instance: &str, event: Event<'_>) {
+        let id = crate::trace::request_id();
+        self.record_of(
+            app,
+            instance,
+            id.as_ref().map_or("", RequestId::as_str),
+            event,
+        );
     }
 
     fn record_of(&self, app: &str, instance: &str, request_id: &str, event: Event<'_>) {

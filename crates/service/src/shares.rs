@@ -69,6 +69,12 @@ impl Share {
         self.hold_up_to(2 * TIMES_FREE, amount)
     }
 
+    /// Leaves as much free as the app has, for what will wait for [`Self::hold`] before it gives this back.
+    pub fn hold_less(&self, amount: usize) -> Option<Held> {
+        // † Or listings could wait for the memory that they hold themselves, and keep their app's reads out.
+        self.hold_up_to(1, amount)
+    }
+
     fn hold_up_to(&self, times_free: usize, amount: usize) -> Option<Held> {
         let account = &self.0;
         let used = account.used.fetch_add(amount, Relaxed) + amount;
@@ -96,6 +102,14 @@ impl Drop for Held {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_is_kept_between_steps_leaves_room_for_the_next() {
+        let share = Pool::new(900).share();
+        let kept = Vec::from_iter(std::iter::from_fn(|| share.hold_less(1)));
+        assert_eq!(kept.len(), 450);
+        assert!(share.hold(350).is_some());
+    }
 
     #[test]
     fn a_greedy_app_leaves_room_and_ends_with_an_equal_part() {

@@ -6,7 +6,11 @@ use std::collections::BTreeMap;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use hyper::{header::CONTENT_TYPE, http::request::Parts};
-use kedge_api::{decode_pairs, without_bom};
+use kedge_api::{count_elements, decode_pairs, without_bom};
+use kedge_core::{
+    error::{Code, Error},
+    limits::MAX_BATCH,
+};
 use serde_json::{
     Value,
     value::{RawValue, to_raw_value},
@@ -34,6 +38,7 @@ impl Fields {
     pub fn parse(head: &Parts, body: &[u8]) -> Result<Self, Failure> {
         let kind = head.headers.get(CONTENT_TYPE).map(|it| it.as_bytes());
         let says_form = kind.is_some_and(|it| it.starts_with(b"application/x-www-form-urlencoded"));
+        count_elements(body)?;
         let body = without_bom(body);
         let document = match body.trim_ascii() {
             // `vault write -f` sends `null`.
@@ -75,6 +80,11 @@ impl Fields {
             .map_or(Ok(None), |raw| serde_json::from_str(raw.get()));
         let list: Option<Vec<Document>> =
             list.map_err(|_| invalid(format!("`{field}` must be a list of objects")))?;
+        // Malformed items count too, since each is described in the answer.
+        if list.as_ref().is_some_and(|it| it.len() > MAX_BATCH) {
+            let why = "a batch is at most 1,000 uses and 1 MiB; split it";
+            return Err(Error::new(Code::TooLarge, why).into());
+        }
         Ok((list.filter(|it| !it.is_empty())).map(|it| it.into_iter().map(Self).collect()))
     }
 
@@ -119,11 +129,20 @@ impl Fields {
 
     /// A list, one number, or numbers with commas between them.
     pub fn versions(&mut self) -> Result<Vec<u64>, Failure> {
-        let versions = self.read("versions", "a list of whole numbers", |value| match value {
-            Value::Array(list) => list.iter().map(number).collect(),
-            Value::String(text) => text.split(',').map(|it| it.trim().parse().ok()).collect(),
-            one => Some(vec![number(one)?]),
-        })?;
+        let versions =
+            self.read_raw(
+                "versions",
+                "a list of whole numbers",
+                |raw| match serde_json::from_str::<Vec<&RawValue>>(raw.get()) {
+                    Ok(list) => list.into_iter().map(|it| number(&flat(it)?)).collect(),
+                    Err(_) => match flat(raw)? {
+                        Value::String(text) => {
+                            text.split(',').map(|it| decimal(it.trim())).collect()
+                        }
+                        one => Some(vec![number(&one)?]),
+                    },
+                },
+            )?;
         let why = r#"no version number provided; send {"versions": [7]}"#;
         let versions = versions.filter(|versions| !versions.is_empty());
         let mut versions: Vec<u64> = versions.ok_or_else(|| invalid(why))?;
@@ -132,23 +151,23 @@ impl Fields {
         Ok(versions)
     }
 
-    /// Seconds, or a time such as `20m`. `None` if it is missing, `null`, empty or zero.
+    /// Seconds, or a time such as `20m`. An empty one is 0, but as in Vault `null` is none.
     pub fn seconds(&mut self, field: &str) -> Result<Option<u64>, Failure> {
-        let seconds = self.read(field, "a time such as 20m", |value| match value.as_str() {
+        self.0
+            .retain(|name, raw| name != field || raw.get() != "null");
+        self.read(field, "a time such as 20m", |value| match value.as_str() {
             _ if is_blank(value) => Some(0),
             Some(text) if number(value).is_none() => {
                 let time = kedge_core::clock::parse_duration(text).ok()?;
                 Some(time.as_secs() + u64::from(time.subsec_nanos() > 0))
             }
             _ => number(value),
-        });
-        Ok(seconds?.filter(|it| *it > 0))
+        })
     }
 
     /// Whatever nothing has taken may limit or bind something, unless it is blank or known not to.
     pub fn refuse_rest(&self, harmless: &[&str]) -> Result<(), Failure> {
-        let is_set =
-            |raw: &RawValue| !serde_json::from_str(raw.get()).is_ok_and(|it| is_blank(&it));
+        let is_set = |raw: &RawValue| !flat(raw).is_some_and(|it| is_blank(&it));
         let mut rest = self.0.iter();
         match rest.find(|(field, raw)| !harmless.contains(&field.as_str()) && is_set(raw)) {
             Some((field, _)) => Err(unsupported(&format!("the field {field:?} here"))),
@@ -167,13 +186,27 @@ impl Fields {
         form: &str,
         convert: impl Fn(&Value) -> Option<T>,
     ) -> Result<Option<T>, Failure> {
+        self.read_raw(field, form, |raw| convert(&flat(raw)?))
+    }
+
+    fn read_raw<T>(
+        &mut self,
+        field: &str,
+        form: &str,
+        convert: impl Fn(&RawValue) -> Option<T>,
+    ) -> Result<Option<T>, Failure> {
         let read = |raw: Box<RawValue>| {
-            let value = serde_json::from_str(raw.get()).ok();
-            (value.as_ref().and_then(&convert))
-                .ok_or_else(|| invalid(format!("`{field}` must be {form}")))
+            convert(&raw).ok_or_else(|| invalid(format!("`{field}` must be {form}")))
         };
         self.take(field).map(read).transpose()
     }
+}
+
+/// `None` for a list or an object with something in it, whose tree could take over a hundred times its text.
+fn flat(raw: &RawValue) -> Option<Value> {
+    let inside = raw.get().strip_prefix(['[', '{']);
+    let is_flat = inside.is_none_or(|it| it.trim_ascii_start().len() == 1);
+    is_flat.then(|| serde_json::from_str(raw.get()).ok())?
 }
 
 /// As Go reads one.
@@ -212,11 +245,13 @@ fn is_blank(value: &Value) -> bool {
 }
 
 fn number(value: &Value) -> Option<u64> {
-    // Vault reads "010" as octal.
-    let decimal = value
-        .as_str()
-        .filter(|it| *it == "0" || !it.starts_with('0'));
-    value.as_u64().or_else(|| decimal?.parse().ok())
+    value.as_u64().or_else(|| decimal(value.as_str()?))
+}
+
+/// `None` also where Vault reads another number: to it, "010" is octal.
+pub(crate) fn decimal(text: &str) -> Option<u64> {
+    let is_octal = text.trim_start_matches('+').starts_with('0');
+    text.parse().ok().filter(|it| *it < 8 || !is_octal)
 }
 
 #[test]
@@ -226,8 +261,38 @@ fn a_form_is_read_as_vault_reads_it_or_refused() {
     let (head, ()) = request.body(()).unwrap().into_parts();
     let mut fields = Fields::parse(&head, b"pem=abc \n").ok().unwrap();
     assert_eq!(fields.take("pem").unwrap().get(), r#""abc \n""#);
-    let numbers = ["0", "10", "010"].map(|it| number(&it.into()));
-    assert_eq!(numbers, [Some(0), Some(10), None]);
+}
+
+#[cfg(test)]
+fn fields(json: &str) -> Fields {
+    Fields(serde_json::from_str(json).unwrap())
+}
+
+#[test]
+fn a_number_that_vault_reads_otherwise_is_refused_in_every_form() {
+    for (text, meant) in [
+        ("10", Some(10)),
+        ("07", Some(7)),
+        ("010", None),
+        ("+010", None),
+    ] {
+        for form in [r#""N""#, r#"["N"]"#, r#""1, N""#] {
+            let json = format!(r#"{{"versions": {}}}"#, form.replace('N', text));
+            let versions = fields(&json).versions().ok();
+            assert_eq!(versions.and_then(|mut it| it.pop()), meant, "{json}");
+        }
+        let request = hyper::Request::get(format!("/?version={}", text.replace('+', "%2B")));
+        let query = crate::query::Query::parse(&request.body(()).unwrap().into_parts().0);
+        assert_eq!(query.ok().unwrap().number("version").ok(), meant.map(Some));
+    }
+}
+
+#[test]
+fn a_null_time_is_left_out_and_an_empty_one_is_zero() {
+    let mut fields = fields(r#"{"a": null, "b": "", "c": 0}"#);
+    let times = ["a", "b", "c"].map(|it| fields.seconds(it).ok());
+    assert_eq!(times, [Some(None), Some(Some(0)), Some(Some(0))]);
+    assert!(fields.rest().is_empty());
 }
 
 #[test]

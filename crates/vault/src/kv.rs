@@ -18,6 +18,7 @@ use crate::{
     answer::{self, Answer, Failure, findable, missing, time, unsupported},
     document::{self, Document},
     labels,
+    listing::Listing,
     query::Query,
     source::{self, find},
 };
@@ -165,7 +166,7 @@ async fn list(source: &impl Source, folder: &str, has_deleted: bool) -> Answer {
         "" => String::new(),
         folder => format!("{folder}/"),
     };
-    let (mut keys, mut after) = (Vec::<String>::new(), None::<String>);
+    let (mut keys, mut after) = (Listing::default(), None::<String>);
     loop {
         let from = after.as_deref();
         let ask = || async {
@@ -186,21 +187,19 @@ async fn list(source: &impl Source, folder: &str, has_deleted: bool) -> Answer {
         for secret in &secrets {
             let rest = secret.name.strip_prefix(&prefix).unwrap_or_default();
             let key = rest.split_inclusive('/').next().unwrap_or_default();
-            if keys.last().is_none_or(|last| last != key) {
-                keys.push(key.into());
+            if keys.last() != Some(key) {
+                keys.push(key);
             }
         }
-        let Some(next) = next else { break };
+        let Some(next) = next else {
+            return keys.answer(prefix.is_empty().then_some(COPIES_FOLDER));
+        };
+        keys.keep(source)?;
         // Skips the rest of a folder, however much it holds.
         let folder = keys.last().filter(|last| last.ends_with('/'));
         let past = folder.map(|folder| format!("{prefix}{folder}{}", char::MAX));
         let past = past.filter(|past| past.len() <= limits::MAX_NAME_BYTES);
         after = past.max(Some(next));
-    }
-    keys.retain(|key| !(prefix.is_empty() && key == COPIES_FOLDER));
-    match keys.is_empty() {
-        true => Err(missing()),
-        false => Ok(answer::data(&json!({"keys": keys}))),
     }
 }
 

@@ -11,6 +11,7 @@ mod fields;
 mod known_key;
 pub mod kv;
 pub mod labels;
+mod listing;
 pub mod marks;
 mod query;
 mod source;

@@ -5,7 +5,7 @@ use kedge_api::decode_pairs;
 
 use super::{
     answer::{Failure, invalid},
-    fields::parse_flag,
+    fields::{decimal, parse_flag},
 };
 
 pub(crate) struct Query {
@@ -36,9 +36,13 @@ impl Query {
     pub fn number(&mut self, name: &str) -> Result<Option<u64>, Failure> {
         match self.take(name)?.as_deref() {
             None | Some("") => Ok(None),
-            Some(text) => (text.parse::<i64>())
-                .map(|number| u64::try_from(number).ok().filter(|it| *it > 0))
-                .map_err(|_| invalid("`version` and `depth` are whole numbers")),
+            Some(text) if text.parse::<i64>().is_ok_and(|it| it <= 0) => Ok(None),
+            Some(text) => (decimal(text)
+                .filter(|it| i64::try_from(*it).is_ok())
+                .map(Some))
+            .ok_or_else(|| {
+                invalid("`version` and `depth` are whole numbers, with no leading zero")
+            }),
         }
     }
 

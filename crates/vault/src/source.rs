@@ -30,6 +30,11 @@ pub trait Source: Sync {
         after: Option<&str>,
     ) -> impl Future<Output = Result<Page, Error>> + Send;
 
+    /// A listing keeps so many more bytes until it is answered.
+    fn keep_names(&self, _bytes: usize) -> Result<(), Error> {
+        Ok(())
+    }
+
     fn query(&self, query: Query) -> impl Future<Output = Result<Found, Error>> + Send;
 
     /// For a read of values, which may come from a cache.

@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use kedge_api::without_bom;
+use kedge_api::{count_elements, without_bom};
 use serde_json::{Map, Value};
 
 use super::failure::{Failure, invalid, unsupported};
@@ -41,6 +41,7 @@ impl<T> Field<T> {
 
 impl Input {
     pub fn parse(body: &[u8]) -> Result<Self, Failure> {
+        count_elements(body)?;
         let fields = serde_json::from_slice(without_bom(body));
         fields.map(Self).map_err(|_| {
             Failure::new(

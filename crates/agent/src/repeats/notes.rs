@@ -9,6 +9,7 @@ use std::{
         fs::{MetadataExt, OpenOptionsExt},
     },
     path::{Path, PathBuf},
+    sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::Duration,
 };
@@ -17,12 +18,10 @@ use kedge_client::{files, surroundings::uptime};
 use kedge_core::{ids::Hash, limits::IDEMPOTENCY_WINDOW};
 use rustix::{fs::OFlags, process::geteuid};
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::timeout,
-};
+use tokio::{sync::oneshot, time::timeout};
 
 use super::id::CallId;
+use crate::socket_file::LOOK_INTERVAL;
 
 /// An agent remembers at least so many calls, and at most twice as many.
 pub(super) const CALLS: usize = 16_384;
@@ -62,7 +61,7 @@ impl CallsFile {
         let paths = [&self.path].into_iter().chain(self.spare());
         let mut notes = Vec::from_iter(paths.flat_map(|path| {
             let warn = |error: &_| tracing::warn!("cannot read {path:?}: {error}");
-            read(path).inspect_err(warn).unwrap_or_default()
+            counting(&[&text_of(path).inspect_err(warn).unwrap_or_default()])
         }));
         notes.sort_by_key(|it| it.at);
         notes
@@ -74,17 +73,16 @@ impl CallsFile {
         (self.spare.as_ref()).filter(|it| !it.symlink_metadata().is_ok_and(is_foreign))
     }
 
-    /// Adds the line to a file that has only the notes that still count, and returns that file.
-    fn start_anew(&self, line: &str) -> io::Result<File> {
-        let write = |path: &Path, kept: Vec<Note>| {
-            let text = String::from_iter(kept.iter().map(Note::line)) + line;
-            files::replace(path, text.as_bytes(), 0o600)?;
+    /// Makes a file with only the notes that still count, of those that it had and of these `lines`.
+    fn start_anew(&self, lines: &str) -> io::Result<File> {
+        let write = |path: &Path, had: String| {
+            files::replace(path, text(&counting(&[&had, lines])).as_bytes(), 0o600)?;
             open(path, OpenOptions::new().append(true))
         };
         // No spare helps an agent that can't know its predecessor's calls.
-        write(&self.path, read(&self.path)?).or_else(|error| {
+        write(&self.path, text_of(&self.path)?).or_else(|error| {
             let spare = self.spare().ok_or(error)?;
-            write(spare, read(spare)?)
+            write(spare, text_of(spare)?)
         })
     }
 }
@@ -98,61 +96,96 @@ pub(super) struct Note {
     pub at: Option<Duration>,
 }
 
-pub(super) struct Notes(mpsc::Sender<(Note, oneshot::Sender<()>)>);
+/// Without a note, it only makes sure of the file.
+type Errand = (Option<Note>, oneshot::Sender<()>);
+
+pub(super) struct Notes(mpsc::SyncSender<Errand>);
 
 impl Notes {
-    /// The first note makes the file.
-    pub fn at(file: CallsFile) -> Self {
-        let (notes, mut queue) = mpsc::channel::<(Note, oneshot::Sender<()>)>(CALLS);
+    /// The first note makes the file. `known` are an earlier agent's.
+    pub fn at(file: CallsFile, known: &[Note]) -> Self {
+        let (errands, queue) = mpsc::sync_channel::<Errand>(CALLS);
+        let mut writer = Writer {
+            lines: text(known),
+            file,
+            open: None,
+            count: 0,
+        };
         thread::spawn(move || {
-            let (mut open, mut count, mut has_warned) = (None, 0_usize, false);
-            while let Some((note, done)) = queue.blocking_recv() {
-                count += 1;
-                let kept = open.take().filter(|_| !count.is_multiple_of(2 * CALLS));
-                // † The next agent can't find a file that has been removed.
-                let kept = kept.filter(|it: &File| it.metadata().is_ok_and(|it| it.nlink() > 0));
-                let line = note.line();
-                let added = kept.filter(|mut it: &File| it.write_all(line.as_bytes()).is_ok());
-                let written = added.map_or_else(|| file.start_anew(&line), Ok);
-                match written {
-                    Ok(file) => (open, _) = (Some(file), done.send(())),
+            let mut has_warned = false;
+            loop {
+                let (note, done) = match queue.recv_timeout(LOOK_INTERVAL) {
+                    Ok((note, done)) => (note, Some(done)),
+                    Err(RecvTimeoutError::Timeout) => (None, None),
+                    Err(RecvTimeoutError::Disconnected) => return,
+                };
+                match writer.write(note) {
+                    Ok(()) => _ = done.map(|it| it.send(())),
                     Err(_) if std::mem::replace(&mut has_warned, true) => {}
                     Err(error) => tracing::warn!(
                         "cannot write {:?}, so it refuses writes that name no app; mend that, or give --calls-file another path: {error}",
-                        file.path
+                        writer.file.path
                     ),
                 }
             }
         });
-        Self(notes)
+        Self(errands)
     }
 
     /// The note is written whether or not the result is awaited.
-    /// It says whether the next agent would find it.
-    pub fn add(&self, note: Note) -> impl Future<Output = bool> + use<> {
+    /// It says whether the next agent would find it, and all earlier ones.
+    pub fn add(&self, note: Option<Note>) -> impl Future<Output = bool> + use<> {
         let (done, written) = oneshot::channel();
         _ = self.0.try_send((note, done));
         async { matches!(timeout(PATIENCE, written).await, Ok(Ok(()))) }
     }
 }
 
-impl Note {
-    fn line(&self) -> String {
-        format!("{}\n", serde_json::json!(self))
+struct Writer {
+    file: CallsFile,
+    open: Option<File>,
+    /// What the file should hold.
+    lines: String,
+    count: usize,
+}
+
+impl Writer {
+    fn write(&mut self, note: Option<Note>) -> io::Result<()> {
+        let line = text(note.as_slice());
+        self.lines += &line;
+        self.count += usize::from(note.is_some());
+        if self.count >= 2 * CALLS {
+            (self.lines, self.count, self.open) = (text(&counting(&[&self.lines])), 0, None);
+        }
+        // † The next agent can't find a file that has been removed.
+        let kept = (self.open.take()).filter(|it| it.metadata().is_ok_and(|it| it.nlink() > 0));
+        self.open = kept.filter(|mut it: &File| it.write_all(line.as_bytes()).is_ok());
+        if self.open.is_none() && !self.lines.is_empty() {
+            // † If the file was removed, a new one must have the earlier calls too.
+            self.open = Some(self.file.start_anew(&self.lines)?);
+        }
+        Ok(())
     }
 }
 
-/// Those that still count, oldest first.
-fn read(path: &Path) -> io::Result<Vec<Note>> {
-    let text = text_of(path)?;
+fn text(notes: &[Note]) -> String {
+    String::from_iter(
+        notes
+            .iter()
+            .map(|it| format!("{}\n", serde_json::json!(it))),
+    )
+}
+
+/// The notes that still count, oldest first.
+fn counting(texts: &[&str]) -> Vec<Note> {
     let (now, mut seen) = (uptime(), HashSet::new());
     let recent = now.saturating_sub(IDEMPOTENCY_WINDOW)..=now;
-    let notes = (text.lines().rev())
+    let notes = (texts.iter().flat_map(|it| it.lines()).rev())
         .filter_map(|line| serde_json::from_str::<Note>(line).ok())
         .filter(|it| seen.insert(it.id) && it.at.is_some_and(|at| recent.contains(&at)));
     let mut notes = Vec::from_iter(notes.take(CALLS));
     notes.reverse();
-    Ok(notes)
+    notes
 }
 
 /// A damaged line costs only itself.
@@ -189,12 +222,12 @@ async fn the_next_agent_finds_a_note_after_the_file_was_damaged_or_removed() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("calls");
     let file = || CallsFile::only(path.clone()).unwrap();
-    std::fs::write(&path, [note().line().as_bytes(), b"\xff\n"].concat()).unwrap();
+    std::fs::write(&path, [text(&[note()]).as_bytes(), b"\xff\n"].concat()).unwrap();
     assert_eq!(file().read().len(), 1);
-    let notes = Notes::at(file());
-    assert!(notes.add(note()).await);
+    let notes = Notes::at(file(), &[]);
+    assert!(notes.add(Some(note())).await);
     std::fs::remove_file(&path).unwrap();
-    assert!(notes.add(note()).await);
+    assert!(notes.add(Some(note())).await);
     assert_eq!(file().read().len(), 1);
 }
 
@@ -206,8 +239,26 @@ async fn the_next_agent_finds_a_note_that_only_the_spare_took() {
         spare: Some(folder.path().join("spare")),
     };
     // A folder can't be read as notes.
-    assert!(!Notes::at(file("")).add(note()).await);
-    assert!(Notes::at(file("missing/calls")).add(note()).await);
+    assert!(!Notes::at(file(""), &[]).add(Some(note())).await);
+    assert!(
+        Notes::at(file("missing/calls"), &[])
+            .add(Some(note()))
+            .await
+    );
     std::fs::create_dir(folder.path().join("missing")).unwrap();
     assert_eq!(file("missing/calls").read().len(), 1);
+}
+
+#[tokio::test]
+async fn a_file_that_was_removed_comes_back_with_the_earlier_calls() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("calls");
+    let file = || CallsFile::only(path.clone()).unwrap();
+    let mut inherited = note();
+    inherited.id.is_named ^= true;
+    let notes = Notes::at(file(), &[inherited]);
+    assert!(notes.add(Some(note())).await);
+    std::fs::remove_file(&path).unwrap();
+    assert!(notes.add(None).await);
+    assert_eq!(file().read().len(), 2);
 }

@@ -42,7 +42,10 @@ pub(super) async fn create(token: Option<&Token>, head: &Parts, body: &mut Calle
     let mut fields = read_fields(head, body).await?;
     let (shown, mut end_s) = own(token, head)?;
     for limit in ["ttl", "lease", "explicit_max_ttl"] {
-        let asked = fields.seconds(limit)?.map(|it| now_s().saturating_add(it));
+        let asked = fields
+            .seconds(limit)?
+            .filter(|it| *it > 0)
+            .map(|it| now_s().saturating_add(it));
         end_s = end_s.into_iter().chain(asked).min();
     }
     let harmless = ["display_name", "meta", "no_parent", "renewable", "type"];

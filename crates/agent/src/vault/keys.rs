@@ -214,11 +214,9 @@ fn refuse_options(fields: &mut Fields, more: &[&str]) -> Result<(), Failure> {
 
 /// In seconds. `None` if the field is left out.
 fn rotation_period(fields: &mut Fields) -> Result<Option<u32>, Failure> {
-    const FIELD: &str = "auto_rotate_period";
-    let is_given = fields.has(FIELD);
-    match fields.seconds(FIELD)? {
-        None => Ok(is_given.then_some(0)),
-        Some(..3600) => Err(invalid(
+    match fields.seconds("auto_rotate_period")? {
+        None => Ok(None),
+        Some(1..3600) => Err(invalid(
             "auto_rotate_period is an hour or more, or 0 for none",
         )),
         Some(seconds) => Ok(Some(seconds.try_into().unwrap_or(u32::MAX))),

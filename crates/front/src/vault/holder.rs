@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kedge_api::{Body, Response, stamp, trace};
+use kedge_api::{Body, Response, stamp};
 use kedge_core::{
     bearer::{Bearer, Signers, TokenText, invalid_token},
     error::{Code, Error},
@@ -77,17 +77,11 @@ impl Holder {
     }
 
     async fn respond(&self, visit: &mut Visit, asked: &Asked) -> Response {
-        let (began, id) = (kedge_service::Call::new(0), asked.head.id.clone());
-        let answer = kedge_service::traced(vec![id.clone()], self.answer(visit, asked));
-        let (answer, spent) = answer.await;
-        let mut response = answer.unwrap_or_else(|failure| {
+        let (answer, trace) = asked.traced(self.answer(visit, asked)).await;
+        trace.annotate(answer.unwrap_or_else(|failure| {
             let error = failure.error().clone();
             with_advice(failure.into(), &self.client, Op::Get, &error)
-        });
-        if let Some(id) = id {
-            trace::annotate(&mut response, &id, spent, began.arrived.elapsed());
-        }
-        response
+        }))
     }
 
     async fn answer(&self, visit: &mut Visit, asked: &Asked) -> Answer {

@@ -12,6 +12,7 @@ mod visit;
 use std::{
     collections::BTreeMap,
     io,
+    ops::ControlFlow,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -20,11 +21,12 @@ use std::{
 };
 
 use kedge_api::listen;
-use kedge_core::{bearer::Signers, hello::Need, limits::DEADLINE};
+use kedge_core::{bearer::Signers, hello::Need, limits::DEADLINE, status::Refusal};
 use kedge_service::{
     Lane, Order,
     turns::{self, Line, Task},
 };
+use kedge_vault::answer::Answer;
 use parking_lot::Mutex;
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -83,9 +85,10 @@ impl VaultPort {
         Ok(port)
     }
 
-    /// Until it is told to close, a draining node ends each connection with its next answer.
+    /// Until it is told to close, a draining node takes callers, and ends each connection with its next answer.
+    /// They have no other node to move to before their balancer has learnt of the stop.
     pub fn order_all(&self, order: Order) {
-        self.closing.send_replace(matches!(order, Order::Close));
+        (self.closing).send_replace(matches!(order, Order::Close) || !is_open(&self.lane));
     }
 
     pub fn has_callers(&self) -> bool {
@@ -93,15 +96,15 @@ impl VaultPort {
     }
 
     async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let mut draining = self.closing.subscribe();
+        let mut closing = self.closing.subscribe();
         loop {
             let stream = tokio::select! {
                 biased;
-                // A balancer then finds the port shut, and tries another node.
-                _ = draining.changed() => return,
+                _ = closing.wait_for(|it| *it) => return,
                 stream = self.next_caller(&listener) => stream,
             };
-            if is_open(&self.lane) && self.lane.service.plain_refusal().is_none() {
+            let refusal = self.lane.service.plain_refusal();
+            if is_open(&self.lane) && refusal.is_none_or(|it| it == Refusal::Stopping) {
                 self.spawn_stranger(self.clone().greet(stream));
             }
         }
@@ -143,15 +146,13 @@ impl VaultPort {
                 None => visit.next().await,
             };
             let Some(asked) = asked else { break };
-            let answer = match stranger::needs_no_token(&asked) {
-                true => stranger::answer(&self.lane, &self.signers, &mut visit, &asked).await,
-                false => match Holder::of(&self.lane, &self.signers, &visit, &asked) {
-                    Ok(holder) => return self.spawn_holder(holder, visit, asked),
-                    Err(error) => Err(error.into()),
-                },
+            let (answer, trace) = asked.traced(self.receive(&mut visit, &asked)).await;
+            let answer = match answer {
+                ControlFlow::Continue(answer) => answer,
+                ControlFlow::Break(holder) => return self.spawn_holder(holder, visit, asked),
             };
             let stays = answer.is_ok() && kedge_vault::is_login(&asked.parts);
-            let response = answer.unwrap_or_else(Into::into);
+            let response = trace.annotate(answer.unwrap_or_else(Into::into));
             if !visit
                 .answer(asked, response, stays && !self.lane.service.is_draining())
                 .await
@@ -161,6 +162,17 @@ impl VaultPort {
             turns::pause().await;
         }
         visit.close().await;
+    }
+
+    /// It breaks off at a good token.
+    async fn receive(&self, visit: &mut Visit, asked: &Asked) -> ControlFlow<Holder, Answer> {
+        ControlFlow::Continue(match stranger::needs_no_token(asked) {
+            true => stranger::answer(&self.lane, &self.signers, visit, asked).await,
+            false => match Holder::of(&self.lane, &self.signers, visit, asked) {
+                Ok(holder) => return ControlFlow::Break(holder),
+                Err(error) => Err(error.into()),
+            },
+        })
     }
 
     fn spawn_holder(self: Arc<Self>, holder: Holder, mut visit: Box<Visit>, asked: Asked) {

@@ -1,5 +1,7 @@
 //! A key node as the source of the answers to one of Vault's requests.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use bytes::Bytes;
 use kedge_client::{Code, Error, Page, Which};
 use kedge_core::{
@@ -12,16 +14,17 @@ use parking_lot::Mutex;
 
 use crate::http::part_of;
 
-/// What a name of a listing takes, as a page, as a key and as JSON, besides its own bytes.
-const LISTED_BYTES: usize = 64;
+/// What one listing may keep of its names. An idle thread has room for that, so a larger one is not told to try again.
+const MAX_LISTING_BYTES: usize = 30 << 20;
 
 pub struct Node<'a> {
     client: &'a Client,
     /// The confirm that let the request be read. Its first step needs no other, nor does a key's use after a look at its kind.
     ticket: Mutex<Option<Ticket>>,
     date_ms: Option<u64>,
-    /// For all that its steps have found, since a listing keeps every page's names.
+    /// For what it keeps of its steps' results.
     held: Mutex<Vec<Held>>,
+    listed_bytes: AtomicUsize,
 }
 
 impl<'a> Node<'a> {
@@ -31,6 +34,7 @@ impl<'a> Node<'a> {
             ticket: ticket.into(),
             date_ms,
             held: Mutex::default(),
+            listed_bytes: AtomicUsize::new(0),
         }
     }
 
@@ -68,10 +72,17 @@ impl Source for Node<'_> {
                 },
             )
             .await?;
-        let page = part_of!(answer, Answer::Page(page) => page.0);
-        let bytes = (page.secrets.iter()).map(|it| LISTED_BYTES + 2 * it.name.len());
-        self.held.lock().push(self.client.hold(bytes.sum())?);
-        Ok(page)
+        Ok(part_of!(answer, Answer::Page(page) => page.0))
+    }
+
+    fn keep_names(&self, bytes: usize) -> Result<(), Error> {
+        if self.listed_bytes.fetch_add(bytes, Relaxed) + bytes > MAX_LISTING_BYTES {
+            let why = "at a key node a listing has at most 30 MiB of names; list it through a `kedge agent`";
+            return Err(Error::new(Code::TooLarge, why));
+        }
+        let held = self.client.hold_between_steps(bytes)?;
+        self.held.lock().push(held);
+        Ok(())
     }
 
     async fn query(&self, query: Query) -> Result<Found, Error> {
@@ -81,7 +92,8 @@ impl Source for Node<'_> {
         };
         let answer = self.ask(op, Request::Query(&query)).await?;
         let (found, held) = part_of!(answer, Answer::Found(found) => *found);
-        self.held.lock().push(held);
+        // A page is gone before the next step.
+        (self.held.lock()).extend((op != Op::List).then_some(held));
         Ok(found)
     }
 

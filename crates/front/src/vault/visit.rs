@@ -5,12 +5,16 @@ use std::{net::IpAddr, pin::pin, sync::Arc};
 use bytes::Bytes;
 use hyper::{Method, http::request::Parts};
 use kedge_api::{
-    BodyReader, Connection, Response,
+    BodyReader, Connection, Response, count_elements,
     http1::{Head, Headers},
     listen::IDLE_TIMEOUT,
-    render,
+    render, trace,
 };
-use kedge_core::{error::Error, limits::DEADLINE};
+use kedge_core::{
+    error::Error,
+    limits::DEADLINE,
+    trace::{RequestId, Spent},
+};
 use kedge_service::{Client, Held, Ticket};
 use parking_lot::Mutex;
 use tokio::{
@@ -24,6 +28,8 @@ use crate::socket::STALL_TIMEOUT;
 
 /// A body as it waits for its confirm, as it is read, as fields, and as what they decode to.
 const COPIES_OF_A_BODY: usize = 4;
+/// What a batch's field or item becomes, as it is read, asked and answered.
+const ELEMENT_BYTES: usize = 512;
 
 pub struct Visit {
     connection: Connection<TlsStream<Confirmed>>,
@@ -36,6 +42,31 @@ pub struct Visit {
 pub struct Asked {
     pub head: Head,
     pub parts: Box<Parts>,
+}
+
+/// What a request's answer says of it.
+pub struct Trace {
+    id: Option<RequestId>,
+    began: Instant,
+    spent: Spent,
+}
+
+impl Asked {
+    /// Gives this request's id to the records that `work` makes.
+    pub async fn traced<T>(&self, work: impl Future<Output = T>) -> (T, Trace) {
+        let (began, id) = (Instant::now(), self.head.id.clone());
+        let (result, spent) = kedge_service::traced(vec![id.clone()], work).await;
+        (result, Trace { id, began, spent })
+    }
+}
+
+impl Trace {
+    pub fn annotate(self, mut response: Response) -> Response {
+        if let Some(id) = self.id {
+            trace::annotate(&mut response, &id, self.spent, self.began.elapsed());
+        }
+        response
+    }
 }
 
 impl Visit {
@@ -68,14 +99,26 @@ impl Visit {
         body.finish(Instant::now() + DEADLINE).await
     }
 
-    /// In the memory of the client's app.
-    pub async fn body(&mut self, limit: usize, client: &Client) -> Result<(Bytes, Held), Error> {
-        let body = BodyReader::new(&mut self.connection, limit)?;
-        let held = client.hold(COPIES_OF_A_BODY * body.most_bytes())?;
-        self.socket.lock().paid_bytes = body.most_bytes();
-        let body = body.finish(Instant::now() + DEADLINE).await;
+    /// In the memory of the client's app, which also pays for what it will become.
+    pub async fn body(
+        &mut self,
+        limit: usize,
+        client: &Client,
+    ) -> Result<(Bytes, Vec<Held>), Error> {
+        let (body, mut held) = (BodyReader::new(&mut self.connection, limit)?, Vec::new());
+        let mut pay = |bytes| {
+            held.push(client.hold(COPIES_OF_A_BODY * bytes)?);
+            self.socket.lock().paid_bytes += bytes;
+            Ok(())
+        };
+        pay(body.declared_bytes())?;
+        let body = body.paid_by(pay).finish(Instant::now() + DEADLINE).await;
         self.socket.lock().paid_bytes = 0;
-        Ok((body?, held))
+        let body = body?;
+        if !body.is_empty() {
+            held.push(client.hold(ELEMENT_BYTES * count_elements(&body)?)?);
+        }
+        Ok((body, held))
     }
 
     /// A confirm that began after all that has been read had arrived.

@@ -15,6 +15,7 @@ mod parked;
 mod trails;
 mod truth;
 mod vault;
+mod vault_memory;
 mod vetoes;
 
 use std::{

@@ -5,7 +5,7 @@ use super::*;
 /// Three times a thread's memory for requests and answers.
 const ALLOWED_MIB: usize = 192;
 
-fn peak_mib() -> usize {
+pub fn peak_mib() -> usize {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let line = status.lines().find(|it| it.starts_with("VmHWM")).unwrap();
     let kib: usize = line.split_whitespace().nth(1).unwrap().parse().unwrap();
@@ -123,4 +123,20 @@ fn an_answer_behind_a_shut_http2_window_is_given_up() {
     };
     port.while_confirming(|| while next_kind() != 1 {});
     while next_kind() != RESET {}
+}
+
+#[test]
+fn a_reads_body_without_a_length_pays_for_what_has_come() {
+    let port = Port::start();
+    let begin = |_| {
+        let mut stream = port.connect(Vec::new());
+        let head = "POST /v1/derive/batch HTTP/1.1\r\nHost: kedge\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n";
+        stream.sock.set_nodelay(true).unwrap();
+        stream.write_all(head.as_bytes()).unwrap();
+        let mut line = [0; 12];
+        stream.read_exact(&mut line).unwrap();
+        assert_eq!(line, *b"HTTP/1.1 100");
+        stream
+    };
+    drop(Vec::from_iter((0..64).map(begin)));
 }

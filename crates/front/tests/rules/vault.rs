@@ -12,12 +12,12 @@ use kedge_core::{
 
 use super::*;
 
-type Stream = BufReader<StreamOwned<ClientConnection, TcpStream>>;
+pub type Stream = BufReader<StreamOwned<ClientConnection, TcpStream>>;
 
 const KEY: ClientId = ClientId([1; 8]);
 const READ: &str = "GET /v1/secret/a";
 const LOG_IN: &str = "POST /v1/auth/ci/login";
-const OK: &str = "HTTP/1.1 200 OK";
+pub const OK: &str = "HTTP/1.1 200 OK";
 const FORBIDDEN: &str = "HTTP/1.1 403 Forbidden";
 
 fn issuer(key: ClientId, app: &str) -> ClientCa {
@@ -52,13 +52,18 @@ fn word(revoked: bool) -> PolicyChange {
     PolicyChange::Standing(Subject::VaultPort, Standing { at, revoked })
 }
 
-fn opened() -> Port {
+pub fn opened() -> Port {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     let mut port = Port::with_vault(Script::serving(), Some(listener));
     let terms = VaultTerms {
         lifetime_s: 900,
-        mounts: Mounts::new(vec!["secret=kv1".parse().unwrap()]).unwrap(),
+        mounts: Mounts::new(
+            ["secret=kv1", "transit=transit"]
+                .map(|it| it.parse().unwrap())
+                .into(),
+        )
+        .unwrap(),
     };
     for change in [
         PolicyChange::App("ops".parse().unwrap(), Default::default()),
@@ -73,7 +78,7 @@ fn opened() -> Port {
     port
 }
 
-fn bearer(port: &Port) -> Bearer {
+pub fn bearer(port: &Port) -> Bearer {
     Bearer {
         aliases: Vec::new(),
         id: rand::random(),
@@ -90,7 +95,7 @@ fn bearer(port: &Port) -> Bearer {
 }
 
 /// The registry's key is number 2.
-fn signed(bearer: &Bearer, key: u8) -> TokenText {
+pub fn signed(bearer: &Bearer, key: u8) -> TokenText {
     let signer = crypto::SigningKey::from_seed(&script::key(key));
     TokenText::of(&signer.sign(&root().cluster(), bearer.clone()))
 }
@@ -105,7 +110,7 @@ fn send(stream: &mut Stream, request: &str, token: &str) {
 }
 
 /// Its first line, or nothing if the node hangs up.
-fn answer(stream: &mut Stream) -> String {
+pub fn answer(stream: &mut Stream) -> String {
     let lines = stream.by_ref().lines().map_while(Result::ok);
     let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
     let length = head
@@ -130,7 +135,7 @@ fn read_anew(port: &mut Port, token: &TokenText) -> String {
 }
 
 /// With one request answered.
-fn connected(port: &mut Port, token: &TokenText) -> Stream {
+pub fn connected(port: &mut Port, token: &TokenText) -> Stream {
     let mut stream = BufReader::new(port.connect(Vec::new()));
     assert_eq!(read(port, &mut stream, token), OK);
     stream
@@ -314,4 +319,23 @@ fn its_logins_leave_most_places_to_the_librarys() {
         }
     }
     assert!((1..=32).contains(&relayed), "{relayed}");
+}
+
+#[test]
+fn a_node_that_stops_takes_callers_until_its_balancer_can_know() {
+    let mut port = opened();
+    let token = signed(&bearer(&port), 2);
+    let (front, runtime) = (
+        port.front.clone(),
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .start_paused(true)
+            .build()
+            .unwrap(),
+    );
+    // One step of the drain, whose clock then stands.
+    let mut drain = Box::pin(front.drain());
+    let step = std::future::poll_fn(|cx| drain.as_mut().poll(cx).is_pending().into());
+    assert!(runtime.block_on(step));
+    assert_eq!(read_anew(&mut port, &token), OK);
 }

@@ -69,7 +69,11 @@ impl Client {
                     // A record costs a read, as it does when the request is allowed.
                     records => self.payer().account.owe(Rate::Reads, records - 1),
                 }
-                asked.names.iter().for_each(|name| self.denied_get(name));
+                let is_denied = |it| self.gate().allow(&self.caller, Right::Read, it).is_err();
+                // One name fails the whole read, but the others are not forbidden for that.
+                let is_told = asked.names.iter().any(|it| is_denied(it));
+                let names = asked.names.iter().filter(|it| !is_told || is_denied(it));
+                names.for_each(|name| self.denied_get(name));
                 asked
                     .prefixes
                     .iter()

@@ -198,6 +198,11 @@ impl Client {
         self.app.memory.hold_more(REQUEST_BYTES + bytes)
     }
 
+    /// For what a request keeps while its next step may wait for memory. That step then has room.
+    pub fn hold_between_steps(&self, bytes: usize) -> Result<Held, Error> {
+        self.app.memory.hold_less(bytes).ok_or_else(overloaded)
+    }
+
     /// For a parse that would keep the thread from other apps for too long.
     pub async fn parse_aside<T: Send + 'static>(
         &self,

@@ -13,24 +13,22 @@ use crate::{
     Source,
     answer::{self, Answer, Failure, invalid, missing, time},
     asn1::public_key_pem,
+    listing::Listing,
     source::{self, find},
 };
 
 pub(super) async fn list(source: &impl Source, folder: &str) -> Answer {
-    let (mut names, mut after) = (Vec::new(), None::<String>);
+    let (mut names, mut after) = (Listing::default(), None::<String>);
     loop {
         let prefix = folder.into();
         let page = find!(source, Query::Keys { prefix, after }, Found::Names);
-        names.extend(
-            page.secrets
-                .into_iter()
-                .map(|it| it.name.replacen(folder, "", 1)),
-        );
+        for key in page.secrets {
+            names.push(key.name.strip_prefix(folder).unwrap_or(&key.name));
+        }
         after = page.next;
-        match (&after, names.is_empty()) {
-            (Some(_), _) => {}
-            (None, true) => return Err(missing()),
-            (None, false) => return Ok(answer::data(&json!({"keys": names}))),
+        match after {
+            Some(_) => names.keep(source)?,
+            None => return names.answer(None),
         }
     }
 }
