@@ -379,3 +379,14 @@ fn a_watch_that_loses_its_right_is_recorded() {
     );
     trial.judge();
 }
+
+#[test]
+fn a_read_that_one_name_fails_calls_no_other_forbidden() {
+    let mut trial = Trial::new(Cause::Role);
+    trial.begin("reader".into(), Some(NAME));
+    let body = format!(r#"{{"names": ["other/a", "{NAME}"]}}"#);
+    let mut answer = trial.port.ask_with("POST /v1/read", "", &body);
+    let status = trial.port.while_confirming(|| answer.next().unwrap());
+    assert_eq!(status, "HTTP/1.1 403 Forbidden");
+    trial.judge();
+}
