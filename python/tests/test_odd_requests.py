@@ -25,7 +25,8 @@ from testing.secret_lives import vault_port
 
 REQUESTS = 600
 SECONDS = float(os.environ.get("KEDGE_FUZZ_SECONDS", "0"))
-MOST_CPU_S, MOST_GROWTH_MIB = 1, 128
+# For one request.
+MOST_CPU_S, MOST_GROWTH_MIB = 1, 64
 
 NUMBERS = [0, 1, 2, -1, 7, 3600, 2**31, 2**32 - 1, 2**32, 2**63 - 1, 2**63, 2**64 - 1, 2**64, 10**40, 0.5, 1e308]  # fmt: skip
 TIMES = ["1h", "0s", "-1s", "1ns", f"{2**64 - 1}s 1000000000ns", f"{2**63}h", "9999999y", "9999-12-31T23:59:60+23:59", "Thu, 31 Dec 9999 23:59:59 GMT"]  # fmt: skip
@@ -94,7 +95,7 @@ NATIVE = [
 class Server:
     def __init__(self, pid, connect, headers):
         self.proc, self.connect, self.headers = Path(f"/proc/{pid}"), connect, headers
-        self.statuses, self.began_mib = Counter(), self.peak_mib()
+        self.statuses = Counter()
 
     def peak_mib(self):
         status = (self.proc / "status").read_text()
@@ -111,7 +112,7 @@ class Server:
         what = f"{method} {path} {headers} {(body or '')[:300]}"
         deadline = time.monotonic() + PATIENCE
         while True:
-            before, link = self.cpu_s(), self.connect()
+            before_s, before_mib, link = self.cpu_s(), self.peak_mib(), self.connect()
             try:
                 link.request(method, path, body, self.headers | headers)
                 answer = link.getresponse()
@@ -124,8 +125,8 @@ class Server:
                 time.sleep(0.1)
             finally:
                 link.close()
-        assert self.cpu_s() - before < MOST_CPU_S, what
-        assert self.peak_mib() - self.began_mib < MOST_GROWTH_MIB, what
+        assert self.cpu_s() - before_s < MOST_CPU_S, what
+        assert self.peak_mib() - before_mib < MOST_GROWTH_MIB, what
         self.statuses[answer.status] += 1
         return text
 
