@@ -17,13 +17,19 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [Vault's port shut before its balancer knew](../bugs/vaults-port-shut-too-early.md) | 0.8.0 | current |
 | [The agent left rotations, and a former app's writes, free to apply late](../bugs/two-writes-in-doubt-were-not-ended.md) | 0.8.0 | current |
+| [Spellings that Vault reads otherwise](../bugs/spellings-that-vault-reads-otherwise.md) | 0.8.0 | current |
 | [Python's repeat had another key, so its first attempt undid later writes](../bugs/pythons-repeat-had-another-key.md) | 0.8.0 | current |
 | [Four small wrong answers](../bugs/four-small-wrong-answers.md) | 0.8.0 | current |
 | [An unchanged file vanished while its folder was rendered](../bugs/an-unchanged-file-vanished.md) | 0.8.0 | current |
 | [A successor key signed in the old key's form](../bugs/a-successor-key-signed-in-the-old-form.md) | 0.8.0 | current |
 | [A secret's `ttl` aborted every node](../bugs/a-secrets-ttl-aborted-every-node.md) | 0.8.0 | current |
 | [After a 504, the agent's next write got the old one's refusal](../bugs/a-repeat-got-the-old-refusal.md) | 0.8.0 | current |
+| [A new file of calls lacked the old ones](../bugs/a-new-file-of-calls-lacked-the-old.md) | 0.8.0 | current |
+| [A listing waited for its own memory](../bugs/a-listing-waited-for-its-own-memory.md) | 0.8.0 | current |
+| [A body without a length paid for the limit](../bugs/a-body-without-a-length-paid-for-the-limit.md) | 0.8.0 | current |
+| [A body of 2 MiB became a gigabyte](../bugs/a-body-became-a-gigabyte.md) | 0.8.0 | current |
 | [The agent refused spellings that Vault takes](../bugs/vault-spellings-were-refused.md) | 0.7.0 | current |
 | [Vault clients with strict types could not log in](../bugs/typed-vault-clients-lacked-fields.md) | 0.7.0 | current |
 | [Three gaps at Vault's port](../bugs/three-gaps-at-vaults-port.md) | 0.7.0 | current |

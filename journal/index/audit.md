@@ -12,6 +12,8 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [One forbidden name blamed the others](../bugs/one-forbidden-name-blamed-the-others.md) | 0.8.0 | current |
+| [Logins lost their request id](../bugs/logins-lost-their-request-id.md) | 0.8.0 | current |
 | [An overtaken answer dropped the trail's anchor](../bugs/an-overtaken-answer-dropped-the-anchor.md) | 0.8.0 | current |
 | [What an export missed at the stewards](../bugs/what-an-export-missed-at-stewards.md) | 0.7.0 | current |
 | [Admins who never took office got the audit trail's keys](../bugs/heirs-read-the-audit-trail-in-a-recovery.md) | 0.7.0 | current |

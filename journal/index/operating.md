@@ -17,6 +17,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [A last dot in a certificate](../bugs/a-last-dot-in-a-certificate.md) | 0.8.0 | current |
 | [A pid file from before a reboot got another process killed](../bugs/a-stale-pid-file-killed-a-stranger.md) | 0.7.0 | current |
 | [Messages that named no cause, or a safeguard that was not there](../bugs/errors-that-named-no-cause.md) | 0.5.0 | current |
 | [Three messages misled an operator who had only the manual](../bugs/advice-that-led-nowhere.md) | 0.5.0 | current |

@@ -281,9 +281,6 @@ fn a_number_that_vault_reads_otherwise_is_refused_in_every_form() {
             let versions = fields(&json).versions().ok();
             assert_eq!(versions.and_then(|mut it| it.pop()), meant, "{json}");
         }
-        let request = hyper::Request::get(format!("/?version={}", text.replace('+', "%2B")));
-        let query = crate::query::Query::parse(&request.body(()).unwrap().into_parts().0);
-        assert_eq!(query.ok().unwrap().number("version").ok(), meant.map(Some));
     }
 }
 

@@ -59,3 +59,17 @@ impl Query {
         }
     }
 }
+
+#[test]
+fn a_version_that_vault_reads_as_octal_is_refused() {
+    let version = |text| {
+        let request = hyper::Request::get(format!("/?version={text}"));
+        let query = Query::parse(&request.body(()).unwrap().into_parts().0);
+        query.ok()?.number("version").ok()
+    };
+    let read = ["10", "07", "-1", "010", "%2B010"].map(version);
+    assert_eq!(
+        read,
+        [Some(Some(10)), Some(Some(7)), Some(None), None, None]
+    );
+}
