@@ -9,6 +9,7 @@ mod dials;
 mod gate;
 mod ignored;
 mod login;
+mod means;
 mod rest;
 mod roll_call;
 mod search;
@@ -83,6 +84,8 @@ pub(super) struct Pool {
     login: Option<Box<login::Login>>,
     /// Whether the last dial that could open its session in datagrams did.
     opens: bool,
+    /// The members whose last such dial did not, with their regions.
+    unopened: Vec<(IncarnationId, usize)>,
     /// While there is no lease, and the first node has not given one.
     beacon: Option<Beacon>,
     vouched: Vec<(IncarnationId, NodeId)>,
@@ -131,6 +134,7 @@ impl Pool {
             seeds: Seeds::new(config.seeds),
             login: None,
             opens: false,
+            unopened: Vec::new(),
             last_id: 0,
             search: Search::new(now),
             way: gate::Way::default(),
