@@ -318,10 +318,11 @@ pub(crate) async fn follow_files(
         },
     );
     let (mut current, mut warned, mut backoff) = (on_disk.clone(), false, Backoff(FIRST_PAUSE));
+    let mut errand = Errand::default();
     if session.awaits_login() {
         let renewed = timeout(
             FIRST_RENEWAL_PATIENCE,
-            renew(&notary, &profile, &current, &session),
+            renew((&notary, &mut errand), &profile, &current, &session),
         )
         .await;
         if let Ok(Ok(renewed)) = renewed {
@@ -351,17 +352,20 @@ pub(crate) async fn follow_files(
                 tracing::warn!("keeping the old credential: {error}");
                 continue;
             }
-            _ if is_due(renew_at) => match renew(&notary, &profile, &current, &session).await {
-                Ok(renewed) => renewed,
-                Err(error) => {
-                    let pause = backoff.next(&error, &session);
-                    renew_at = unix_ms().map(|now| now + pause.as_millis() as u64);
-                    continue;
+            _ if is_due(renew_at) => {
+                match renew((&notary, &mut errand), &profile, &current, &session).await {
+                    Ok(renewed) => renewed,
+                    Err(error) => {
+                        let pause = backoff.next(&error, &session);
+                        renew_at = unix_ms().map(|now| now + pause.as_millis() as u64);
+                        continue;
+                    }
                 }
-            },
+            }
             _ => continue,
         };
         tracing::info!("moving to a new credential");
+        errand = Errand::default();
         (renew_at, backoff) = (renewal_of(&current), Backoff(FIRST_PAUSE));
         take_up(&current, &session, &commands).await;
     }
@@ -379,17 +383,18 @@ fn is_due(renew_at: Option<u64>) -> bool {
 }
 
 async fn renew(
-    notary: &Notary,
+    (notary, errand): (&Notary, &mut Errand),
     profile: &Arc<Profile>,
     old: &Credential,
     session: &Session,
 ) -> Result<Credential, Error> {
-    let renewed = notary.renew(old).await.map_err(|mut error| {
+    let renewed = notary.renew_on(errand, old).await.map_err(|mut error| {
         error
             .message
             .insert_str(0, "cannot renew the certificate: ");
         error
     })?;
+    *errand = Errand::default();
     let (profile, saved) = (profile.clone(), renewed.clone());
     if let Ok(Err(error)) =
         tokio::task::spawn_blocking(move || profile.reloaded()?.save_renewed(&saved)).await

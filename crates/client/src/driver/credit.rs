@@ -198,6 +198,10 @@ impl Credit {
         }
     }
 
+    pub fn probe_at(&self, claim: Claim) -> Instant {
+        self.accounts[claim.terms().0 as usize].probe_at
+    }
+
     pub fn is_short_of(&self, claim: Claim) -> bool {
         let (kind, least, _) = claim.terms();
         self.accounts[kind as usize].balance < least

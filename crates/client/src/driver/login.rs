@@ -1,4 +1,4 @@
-//! What a login has in common with the driver: its dials spend credit, and its connection or session becomes the first link.
+//! What a login has in common with the driver: its handshakes spend credit, and its connection or session becomes the first link.
 
 use std::{io, time::Duration};
 
@@ -11,24 +11,16 @@ use tokio_rustls::client::TlsStream;
 
 use super::{
     challenge::Challenge,
-    connection::{Connection, Miss, in_time},
+    connection::{Connection, in_time},
     credit::{Claim, Credit},
 };
-use crate::{Credential, Error, surroundings::jittered};
+use crate::{Credential, Error};
 
-/// The [credit](super::credit) of one login, through all its tries.
+/// The [credit](super::credit) for one login's handshakes by one means, through all its tries.
 pub(crate) struct LoginCredit {
     credit: Credit,
-    /// Its first tap since any was answered promptly.
-    unanswered: Option<Instant>,
-    pub dial_at: Instant,
-    pub has_heard_replica: bool,
+    is_registry_full: bool,
 }
-
-/// After so long without a prompt answer, a login is probably one of a crowd whose dials fill the nodes' network.
-const LONG: Duration = Duration::from_secs(1);
-/// Between two dials then: if its own network may be cut, and if a replica has answered it.
-const LONGEST_GAP: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(30)];
 
 /// What a client's first login tells its driver.
 pub(crate) enum Progress {
@@ -63,12 +55,9 @@ pub(crate) struct Kept {
 
 impl Default for LoginCredit {
     fn default() -> Self {
-        let now = Instant::now();
         Self {
-            credit: Credit::new(now),
-            unanswered: None,
-            dial_at: now,
-            has_heard_replica: false,
+            credit: Credit::new(Instant::now()),
+            is_registry_full: false,
         }
     }
 }
@@ -76,47 +65,25 @@ impl Default for LoginCredit {
 impl LoginCredit {
     const DIAL: Claim = Claim::Dial(Need::Only);
 
-    /// For a tap. Fails with when to ask again.
-    pub fn spend(&mut self, now: Instant) -> Result<(), Instant> {
-        self.credit.spend(Self::DIAL, now)?;
-        self.unanswered.get_or_insert(now);
-        Ok(())
+    /// Once it is used up: when the next handshake may begin all the same.
+    pub fn probe_at(&self) -> Option<Instant> {
+        (self.credit.is_short_of(Self::DIAL)).then(|| self.credit.probe_at(Self::DIAL))
     }
 
-    pub fn dialled(&mut self, now: Instant) {
-        if let Some(since) = self.unanswered.filter(|_| self.is_ignored(now)) {
-            let longest = LONGEST_GAP[usize::from(self.has_heard_replica)];
-            self.dial_at = now + jittered((now - since).min(longest));
+    pub fn spend(&mut self, now: Instant) {
+        _ = self.credit.spend(Self::DIAL, now);
+    }
+
+    /// A replica has named nodes, and so many are worth a handshake each.
+    pub fn directed(&mut self, nodes: usize) {
+        if !self.is_registry_full {
+            (0..nodes).for_each(|_| self.credit.refund_dial());
         }
     }
 
-    /// Its dials are then as far apart as it has waited, and TCP repeats none. Taps go on, since they cost little.
-    pub fn is_ignored(&self, now: Instant) -> bool {
-        self.unanswered.is_some_and(|since| now > since + LONG)
-    }
-
-    /// A node's machine has answered a dial, after so long.
-    pub fn heard(&mut self, took: Duration) {
-        if took < LONG / 2 {
-            (self.unanswered, self.dial_at) = (None, Instant::now());
-        }
-    }
-
-    pub fn refund(&mut self) {
-        self.credit.refund_dial();
-    }
-
-    pub fn dial_failed(&mut self, error: &io::Error) {
-        if let Miss::Absent = Miss::of(error) {
-            self.refund();
-            self.heard(Duration::ZERO);
-        }
-    }
-
-    /// Every node would carry the plea to the same replicas.
-    pub fn registry_is_full(&mut self) {
-        self.credit
-            .refused(Self::DIAL, Duration::ZERO, Instant::now());
+    pub fn registry_is_full(&mut self, now: Instant) {
+        self.is_registry_full = true;
+        self.credit.refused(Self::DIAL, Duration::ZERO, now);
     }
 }
 
@@ -171,24 +138,4 @@ impl Kept {
         connection.outbox = proof;
         Ok(connection)
     }
-}
-
-#[test]
-fn a_login_that_nobody_answers_dials_rarely_until_a_node_does() {
-    let (mut credit, began) = (LoginCredit::default(), Instant::now());
-    // A renewal's credit is made long before its first dial.
-    let at = |ms: u64| began + Duration::from_millis(3_600_000 + ms);
-    assert!(credit.spend(at(0)).is_ok() && credit.spend(at(8)).is_ok());
-    credit.has_heard_replica = true;
-    let (mut taps, mut dials) = (0, 0);
-    for now in (100..6000).map(|step| at(10 * step)) {
-        taps += usize::from(credit.spend(now).is_ok());
-        if credit.dial_at <= now {
-            credit.dialled(now);
-            dials += 1;
-        }
-    }
-    assert!((4..=12).contains(&dials) && (15..=40).contains(&taps));
-    credit.heard(Duration::from_millis(140));
-    assert!(credit.dial_at <= at(60_000) && !credit.is_ignored(at(60_000)));
 }

@@ -1,37 +1,33 @@
-//! Which nodes carry a plea, and when.
+//! Carries a plea: does what its [race](super::race) says, and tells that what came of it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{pin::pin, time::Duration};
 
-use kedge_core::{error::Code, limits::DEADLINE, login::Verdict};
+use kedge_core::{error::Code, frames::datagram::opening::Fitness, login::Verdict};
+use rustc_hash::FxHashMap;
 use tokio::{
-    sync::mpsc::UnboundedSender,
+    sync::mpsc::{UnboundedSender, unbounded_channel},
     task::JoinSet,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout},
 };
 
 use super::{
-    hearing::{Hearing, Reached, Step, failed},
-    ways::Ways,
+    hearing::{Hearing, Line, Reached, Step, Urge, failed},
+    race::{Act, News, Race},
+    record::Record,
+    way::{Means, Way},
 };
 use crate::{
     Error,
-    driver::{self, HEAD_START, LoginCredit, Progress, Staying},
+    driver::{self, Miss, Progress, SILENCE, Staying},
 };
 
-/// How long a handshake has before another node is dialled beside it, besides three round trips, which also cover the client's lag.
-const DIAL_PATIENCE: Duration = Duration::from_millis(50);
-/// How long the registry's verdict has before its node is doubted, besides what the handshake took.
-const VERDICT_PATIENCE: Duration = Duration::from_millis(200);
-/// So many handshakes may hang because their region is frozen. With more, the nodes are probably busy.
-const AT_HOME: usize = 3;
 /// A node with a longer round trip is in another region.
 const FAR: Duration = Duration::from_millis(50);
 
 /// How a client goes about a plea, through all its tries.
 #[derive(Default)]
 pub(crate) struct Errand {
-    credit: LoginCredit,
-    pub(super) is_repeat: bool,
+    record: Record,
     /// The one that waits for this login, and takes over its way to the node.
     pub(super) driver: Option<UnboundedSender<Progress>>,
 }
@@ -40,6 +36,23 @@ pub(crate) struct Errand {
 pub(crate) struct Carrier {
     pub address: String,
     pub staying: Option<Staying>,
+}
+
+/// A race's sockets and tasks.
+struct Try<'a> {
+    race: Race<'a>,
+    hearing: Hearing,
+    /// Apart from the rest, since hurried ones outlive the try.
+    taps: JoinSet<(Way, Step)>,
+    steps: JoinSet<(Way, Step)>,
+    urges: FxHashMap<usize, UnboundedSender<Urge>>,
+    hurried: Vec<String>,
+    /// Each with how long its last step took.
+    reached: FxHashMap<Way, (Reached, Duration)>,
+    lines: FxHashMap<Way, (Line, Duration)>,
+    /// Whether it waits for the beacon.
+    asks: bool,
+    failure: Error,
 }
 
 impl Errand {
@@ -54,110 +67,191 @@ impl Errand {
         self.driver.is_some()
     }
 
+    pub(super) fn is_repeat(&self) -> bool {
+        self.record.is_repeat()
+    }
+
     pub fn report(&self, progress: Progress) {
         _ = self.driver.as_ref().map(|it| it.send(progress));
     }
 
-    /// Ends with the registry's first verdict and the node that fetched it, or once some nodes have failed to.
-    ///
-    /// Nodes race, and only the winner carries the plea, until its verdict is late and it seems unwell. Each patience doubles when it
-    /// runs out, and each node spends credit, so that a crowd that is slow or refused does not grow.
+    /// One try. It ends with the registry's first verdict and the node that fetched it, or once no way is left, or at the deadline.
     pub(super) async fn run(
         &mut self,
         nodes: Vec<String>,
         replicas: &[String],
         hearing: Hearing,
     ) -> Result<(Verdict, Carrier), Error> {
-        let hurries = !std::mem::replace(&mut self.is_repeat, true) && self.stays();
-        let (mut ways, credit) = (Ways::new(nodes, hearing.clone(), hurries), &mut self.credit);
-        let (mut steps, mut connected) = (JoinSet::new(), VecDeque::<(String, _, _)>::new());
-        let mut directions = Box::pin(driver::find_nodes(replicas, &hearing.trust));
-        let (mut may_ask, mut has_trouble) = (!replicas.is_empty(), ways.is_empty());
-        let (mut dial_patience, mut verdict_patience) = (DIAL_PATIENCE, VERDICT_PATIENCE);
-        let began = Instant::now();
-        // A frozen node's machine takes connections, so one of those holds up no tap.
-        let (mut tap_at, mut dial_at, mut plead_at) = (began, began, began);
-        let mut doubt = None;
-        let mut failure = failed("no node answered in time");
+        let (trust, terms) = (hearing.trust.clone(), (!replicas.is_empty(), self.stays()));
+        let mut this = Try {
+            race: Race::new(&mut self.record, nodes, terms, Instant::now()),
+            hearing,
+            taps: JoinSet::new(),
+            steps: JoinSet::new(),
+            urges: FxHashMap::default(),
+            hurried: Vec::new(),
+            reached: FxHashMap::default(),
+            lines: FxHashMap::default(),
+            asks: false,
+            failure: failed("no node answered in time"),
+        };
+        let mut directions = pin!(driver::find_nodes(replicas, &trust));
         loop {
-            let now = Instant::now();
-            if let Some((address, line, took)) = connected.pop_front_if(|_| now >= plead_at) {
-                doubt = Some(Box::pin(hearing.clone().doubt(
-                    address.clone(),
-                    verdict_patience,
-                    took,
-                )));
-                steps.spawn(hearing.clone().plead(address, line, took));
-                plead_at = began + DEADLINE;
-                (tap_at, dial_at, verdict_patience) =
-                    (plead_at, plead_at, DEADLINE.min(2 * verdict_patience));
-            }
-            if steps.is_empty() && connected.is_empty() && ways.is_empty() && !may_ask {
-                return Err(failure);
-            }
-            let (may_tap, may_dial) = (connected.is_empty() && now >= tap_at, now >= dial_at);
-            let trouble_at = dial_at.max(ways.lags_until.unwrap_or(began + 3 * HEAD_START));
-            tokio::select! {
-                biased;
-                Some(Ok((step, address))) = steps.join_next() => {
-                    match step {
-                        Step::Ruled(verdict, staying) => return Ok((verdict?, Carrier { address, staying })),
-                        Step::Connected(line, took) => {
-                            credit.heard(took);
-                            ways.call_off_all_but(&address, credit);
-                            connected.push_back((address, line, took));
+            // What has come is heard first, since it may spare the next act.
+            let ended = match (this.steps.try_join_next()).or_else(|| this.taps.try_join_next()) {
+                Some(ended) => ended,
+                None => {
+                    let due = this.act_until_idle()?;
+                    tokio::select! {
+                        biased;
+                        Some(ended) = this.steps.join_next() => ended,
+                        Some(ended) = this.taps.join_next() => ended,
+                        found = &mut directions, if this.asks => {
+                            this.race.directed(found);
+                            this.asks = false;
                             continue;
                         }
-                        Step::Unopened => ways.dial(address),
-                        Step::Undialled(error) => {
-                            credit.dial_failed(&error);
-                            failure = driver::explain(&address, &error);
-                        }
-                        Step::Unheard(error) => {
-                            if error.code == Code::Overloaded {
-                                credit.registry_is_full();
-                            }
-                            // Only the registry can refuse for good.
-                            failure = failed(error.message);
-                        }
+                        () = sleep_until(due) => continue,
                     }
-                    (tap_at, dial_at, plead_at, has_trouble) = (now, now, now, true);
-                    doubt = None;
                 }
-                () = async { doubt.as_mut().expect("it is there").await }, if doubt.is_some() => {
-                    (tap_at, dial_at, plead_at, has_trouble) = (now, now, now, true);
-                    doubt = None;
-                }
-                () = sleep_until(began + DEADLINE) => return Err(failure),
-                (address, reached) = ways.next(credit, may_dial), if may_tap => match reached {
-                    Ok((reached, round_trip)) => {
-                        if steps.len() >= AT_HOME {
-                            dial_patience = DEADLINE.min(2 * dial_patience);
-                        }
-                        dial_at = Instant::now() + 3 * round_trip + dial_patience;
-                        let is_tapped = matches!(reached, Reached::Tapped(_));
-                        if is_tapped {
-                            tap_at = dial_at;
-                        }
-                        if round_trip > FAR && ways.lags_until.is_none() {
-                            hearing.report(Progress::Far(vec![address.clone()]));
-                        } else if is_tapped {
-                            hearing.report(Progress::Near);
-                        }
-                        steps.spawn(hearing.clone().shake_hands(address, reached, round_trip));
-                    }
-                    Err(error) => (failure, has_trouble) = (error, true),
-                },
-                found = &mut directions, if may_ask && has_trouble => {
-                    credit.has_heard_replica = !found.is_empty();
-                    ways.prefer(found);
-                    may_ask = false;
-                }
-                () = sleep_until(plead_at), if !connected.is_empty() => {}
-                () = sleep_until(tap_at), if now < tap_at => {}
-                () = sleep_until(dial_at), if now < dial_at => {}
-                () = sleep_until(trouble_at), if !has_trouble => has_trouble = ways.lags_until <= Some(trouble_at),
+            };
+            if let Some(outcome) = ended.ok().and_then(|(way, step)| this.hear(way, step)) {
+                return outcome;
             }
         }
     }
+}
+
+impl Try<'_> {
+    /// Returns when to go on, or why the try has failed.
+    fn act_until_idle(&mut self) -> Result<Instant, Error> {
+        let hurried = self.hurried.len();
+        let due = loop {
+            match self.race.next(Instant::now()) {
+                Ok(act) => self.act(act)?,
+                Err(due) => break due,
+            }
+        };
+        if self.hurried.len() > hurried {
+            self.hearing.report(Progress::Far(self.hurried.clone()));
+        }
+        Ok(due)
+    }
+
+    fn act(&mut self, act: Act) -> Result<(), Error> {
+        let hearing = self.hearing.clone();
+        match act {
+            Act::Reach { way, repeats } => {
+                let address = self.race.address(way.node).to_owned();
+                match way.means {
+                    Means::Opening => {
+                        let (urge, urges) = unbounded_channel();
+                        self.urges.insert(way.node, urge);
+                        spawn(&mut self.taps, way, hearing.reach_by_tap(address, urges));
+                    }
+                    Means::Stream => spawn(&mut self.steps, way, hearing.dial(address, repeats)),
+                }
+            }
+            Act::Hurry(node) => {
+                _ = self.urges[&node].send(Urge::Hello(Instant::now()));
+                self.hurried.push(self.race.address(node).into());
+            }
+            Act::TapAgain(node) => _ = self.urges[&node].send(Urge::Tap),
+            Act::ShakeHands(way) => {
+                let (reached, round_trip) = self.reached.remove(&way).expect("it was reached");
+                if round_trip > FAR && !self.race.has_lagged() {
+                    hearing.report(Progress::Far(vec![self.race.address(way.node).into()]));
+                } else if way.means == Means::Opening {
+                    hearing.report(Progress::Near);
+                }
+                spawn(
+                    &mut self.steps,
+                    way,
+                    hearing.shake_hands(reached, round_trip),
+                );
+            }
+            Act::Plead(way, patience) => {
+                let (line, took) = self.lines.remove(&way).expect("it has shaken hands");
+                let address = self.race.address(way.node).to_owned();
+                let doubt = hearing.clone().doubt(address.clone(), patience, took);
+                spawn(&mut self.steps, way, hearing.plead(address, line, took));
+                spawn(&mut self.steps, way, doubt);
+            }
+            Act::AskBeacon => self.asks = true,
+            Act::GiveUp => return Err(self.failure.clone()),
+        }
+        Ok(())
+    }
+
+    fn hear(&mut self, way: Way, step: Step) -> Option<Result<(Verdict, Carrier), Error>> {
+        let (address, now) = (self.race.address(way.node).to_owned(), Instant::now());
+        let news = match step {
+            Step::Reached(reached, round_trip) => {
+                let fitness = reached.fitness();
+                if fitness == Fitness::Full {
+                    self.failure = failed(format!("{address:?}: its network is full"));
+                }
+                self.reached.insert(way, (reached, round_trip));
+                News::Reached(fitness, round_trip)
+            }
+            Step::Shaken(line, took) => {
+                self.lines.insert(way, (line, took));
+                News::Shaken(took)
+            }
+            Step::Doubted => News::Doubted,
+            Step::Broke(error) => {
+                let is_turned_away = matches!(Miss::of(&error), Miss::TurnedAway);
+                // Anyone can make an opening fail, and only a stream can say why.
+                if is_turned_away || way.means == Means::Stream {
+                    self.failure = driver::explain(&address, &error);
+                }
+                match is_turned_away {
+                    true => News::TurnedAway,
+                    false => News::Broke,
+                }
+            }
+            Step::Unheard(error) => {
+                // Only the registry can refuse for good.
+                self.failure = failed(error.message);
+                match error.code {
+                    Code::Overloaded => News::RegistryIsFull,
+                    _ => News::TurnedAway,
+                }
+            }
+            Step::Ruled(verdict, staying) => {
+                self.race.hear(way, News::Ruled, now);
+                return Some(verdict.map(|it| (it, Carrier { address, staying })));
+            }
+        };
+        self.race.hear(way, news, now);
+        None
+    }
+}
+
+/// Each hurried hello holds a place at its node, which can be freed only once that has answered.
+impl Drop for Try<'_> {
+    fn drop(&mut self) {
+        self.reached.drain().for_each(|(_, it)| it.0.leave());
+        if !self.hurried.is_empty()
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let mut taps = std::mem::take(&mut self.taps);
+            let leave = async move {
+                while let Some(Ok((_, step))) = taps.join_next().await {
+                    if let Step::Reached(reached, _) = step {
+                        reached.leave();
+                    }
+                }
+            };
+            runtime.spawn(async { timeout(SILENCE, leave).await });
+        }
+    }
+}
+
+fn spawn(
+    tasks: &mut JoinSet<(Way, Step)>,
+    way: Way,
+    step: impl Future<Output = Step> + Send + 'static,
+) {
+    tasks.spawn(async move { (way, step.await) });
 }

@@ -14,15 +14,16 @@ use kedge_sockets::look_up;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    sync::mpsc::UnboundedSender,
-    time::{Instant, sleep, sleep_until, timeout},
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    time::{Instant, sleep, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use zeroize::Zeroizing;
 
+use super::race::LAG;
 use crate::{
     Credential, Error, Trust,
-    driver::{self, Connection, Flights, Miss, Opener, Progress, SILENCE, Staying, Wish, Word},
+    driver::{Connection, Flights, Opener, Progress, SILENCE, Staying, Wish, Word, open_tcp},
     surroundings::Handshake as _,
 };
 
@@ -33,9 +34,6 @@ const RULED_WITHIN: Duration = Duration::from_millis(2200);
 const MOST_DOUBTS: usize = 4;
 /// For a tap's answer, beyond the handshake's time. A busy machine often stops for nearly as long.
 const SLACK: Duration = Duration::from_millis(200);
-
-/// A task that wakes so late has a busy thread, or has been stopped.
-pub(super) const LAG: Duration = Duration::from_millis(10);
 
 pub(super) type MakePlea = Arc<dyn Fn(&Envelope) -> Result<Plea, Error> + Send + Sync>;
 
@@ -60,7 +58,7 @@ pub(super) struct Tapped {
     hello: Option<(Flights, Instant)>,
     /// If that came first.
     welcome: Option<Vec<u8>>,
-    pub fitness: Fitness,
+    fitness: Fitness,
 }
 
 /// A handshake that the node has signed.
@@ -69,23 +67,53 @@ pub(super) enum Line {
     Stream(Box<TlsStream<TcpStream>>),
 }
 
-/// How far a node has come with a plea.
+/// For a tap that has had no answer.
+pub(super) enum Urge {
+    Tap,
+    /// With when it was asked for. It stays unsent if the client lags.
+    Hello(Instant),
+}
+
+/// How far a way has come with a plea.
 pub(super) enum Step {
+    /// With its round trip.
+    Reached(Reached, Duration),
     /// With how long the handshake took.
-    Connected(Line, Duration),
-    /// It needs a stream.
-    Unopened,
-    Undialled(io::Error),
-    /// It has brought no ruling.
+    Shaken(Line, Duration),
+    /// Another way should carry the plea too.
+    Doubted,
+    Broke(io::Error),
+    /// The node has answered, but with no ruling.
     Unheard(Error),
     /// The registry's own word.
     Ruled(Result<Verdict, Error>, Option<Staying>),
 }
 
-impl Tapped {
+impl From<io::Error> for Step {
+    fn from(error: io::Error) -> Self {
+        Self::Broke(error)
+    }
+}
+
+impl From<Error> for Step {
+    fn from(error: Error) -> Self {
+        Self::Unheard(error)
+    }
+}
+
+impl Reached {
+    pub fn fitness(&self) -> Fitness {
+        match self {
+            Self::Tapped(tapped) => tapped.fitness,
+            Self::Dialled(_) => Fitness::Well,
+        }
+    }
+
     pub fn leave(self) {
-        if self.hello.is_some() {
-            self.opener.leave();
+        if let Self::Tapped(tapped) = self
+            && tapped.hello.is_some()
+        {
+            tapped.opener.leave();
         }
     }
 }
@@ -95,24 +123,41 @@ impl Hearing {
         _ = self.stay.as_ref().map(|it| it.0.send(progress));
     }
 
-    /// Its hello follows at `hurry_at`, unless the node has answered or the client lags.
-    pub async fn tap(
-        self,
-        address: String,
-        mut hurry_at: Option<Instant>,
+    pub async fn reach_by_tap(self, address: String, urges: UnboundedReceiver<Urge>) -> Step {
+        let tapped = self.tap(&address, urges).await;
+        tapped.map_or_else(Step::Broke, |(it, took)| {
+            Step::Reached(Reached::Tapped(it), took)
+        })
+    }
+
+    pub async fn dial(self, address: String, repeats: bool) -> Step {
+        let dial = async {
+            let (found, began) = (look_up(&address).await?, Instant::now());
+            let tcp = open_tcp(found, self.source, repeats).await?;
+            Ok(Step::Reached(Reached::Dialled(tcp), began.elapsed()))
+        };
+        dial.await.unwrap_or_else(Step::Broke)
+    }
+
+    async fn tap(
+        &self,
+        address: &str,
+        mut urges: UnboundedReceiver<Urge>,
     ) -> io::Result<(Box<Tapped>, Duration)> {
-        let mut opener = Opener::to(&look_up(&address).await?, self.source)?;
+        let mut opener = Opener::to(&look_up(address).await?, self.source)?;
         let (began, mut hello) = (Instant::now(), None);
         opener.tap()?;
         let word = loop {
             tokio::select! {
                 biased;
                 word = opener.hear() => break word?,
-                () = sleep_until(hurry_at.unwrap_or(began)), if hurry_at.is_some() => {
-                    if hurry_at.take().is_some_and(|at| at.elapsed() < LAG) {
+                Some(urge) = urges.recv() => match urge {
+                    Urge::Tap => opener.tap()?,
+                    Urge::Hello(at) if at.elapsed() < LAG => {
                         hello = Some(self.greet(&mut opener, Need::Extra)?);
                     }
-                }
+                    Urge::Hello(_) => {}
+                },
             }
         };
         let (fitness, welcome) = match word {
@@ -140,20 +185,12 @@ impl Hearing {
         Ok((tls, Instant::now()))
     }
 
-    pub async fn shake_hands(
-        self,
-        address: String,
-        reached: Reached,
-        round_trip: Duration,
-    ) -> (Step, String) {
+    pub async fn shake_hands(self, reached: Reached, round_trip: Duration) -> Step {
         let step = match reached {
-            Reached::Tapped(tapped) => match self.open(*tapped, SILENCE + round_trip).await {
-                Err(error) if !matches!(Miss::of(&error), Miss::TurnedAway) => Ok(Step::Unopened),
-                step => step,
-            },
+            Reached::Tapped(tapped) => self.open(*tapped, SILENCE + round_trip).await,
             Reached::Dialled(tcp) => self.connect(tcp, round_trip).await,
         };
-        (step.unwrap_or_else(Step::Undialled), address)
+        step.unwrap_or_else(Step::Broke)
     }
 
     async fn open(&self, tapped: Tapped, patience: Duration) -> io::Result<Step> {
@@ -164,6 +201,8 @@ impl Hearing {
             ..
         } = tapped;
         let (mut tls, began) = hello.map_or_else(|| self.greet(&mut opener, Need::Only), Ok)?;
+        // A hurried hello has gone only once.
+        opener.keep_greeting();
         while welcome.is_none() {
             if let Word::Welcome(whole) = timeout(patience, opener.hear()).await?? {
                 welcome = Some(whole);
@@ -171,7 +210,7 @@ impl Hearing {
         }
         let (node, keys) = tls.welcomed(&welcome.unwrap_or_default())?;
         let line = Line::Opening((opener, tls, node, keys.into()).into());
-        Ok(Step::Connected(line, began.elapsed()))
+        Ok(Step::Shaken(line, began.elapsed()))
     }
 
     async fn connect(&self, tcp: TcpStream, round_trip: Duration) -> io::Result<Step> {
@@ -180,26 +219,27 @@ impl Hearing {
         let name = tcp.peer_addr()?.ip().into();
         let connector = connector.with_alpn(vec![login::ALPN.into()]);
         let line = Line::Stream(connector.connect(name, tcp).await?.into());
-        Ok(Step::Connected(line, round_trip + began.elapsed()))
+        Ok(Step::Shaken(line, round_trip + began.elapsed()))
     }
 
-    pub async fn plead(self, address: String, line: Line, took: Duration) -> (Step, String) {
+    pub async fn plead(self, address: String, line: Line, took: Duration) -> Step {
         let step = match line {
             Line::Opening(opening) => self.plead_in_finish(&address, *opening, took).await,
             Line::Stream(stream) => self.plead_on_stream(&address, stream, took).await,
         };
-        (step.unwrap_or_else(Step::Unheard), address)
+        step.unwrap_or_else(|it| it)
     }
 
     /// Ends when another node should carry the plea too. While this one is there and has the registry, a copy would only lengthen the replicas' queues.
-    pub async fn doubt(self, address: String, patience: Duration, took: Duration) {
+    pub async fn doubt(self, address: String, patience: Duration, took: Duration) -> Step {
         sleep(patience + took).await;
         for _ in 0..MOST_DOUBTS {
-            match timeout(took + SLACK, self.clone().tap(address.clone(), None)).await {
+            match timeout(took + SLACK, self.tap(&address, unbounded_channel().1)).await {
                 Ok(Ok((tapped, _))) if tapped.fitness != Fitness::CutOff => sleep(patience).await,
                 _ => break,
             }
         }
+        Step::Doubted
     }
 
     async fn plead_in_finish(
@@ -207,10 +247,9 @@ impl Hearing {
         address: &str,
         (opener, mut tls, node, keys): (Opener, Flights, IncarnationId, Zeroizing<Exported>),
         took: Duration,
-    ) -> Result<Step, Error> {
-        let explain = |error: io::Error| driver::explain(address, &error);
+    ) -> Result<Step, Step> {
         if self.trust.petition_key.get().is_none() {
-            self.learn_key(address, read(&mut &tls.data()[..]).await.map_err(explain)?)?;
+            self.learn_key(address, read(&mut &tls.data()[..]).await?)?;
         }
         let ((envelope, petition), wish) = (self.seal()?, Wish::new());
         tls.say(&login::framed(&petition));
@@ -219,7 +258,7 @@ impl Hearing {
                 |bytes, label, context| tls.0.export_keying_material(bytes, label, Some(context));
             let subject = wire::encode(&petition);
             let signed = Proof::to_sign(&subject, export).map_err(failed)?;
-            tls.say(&[wish.message(), holder.prove(&[], &signed).map_err(explain)?].concat());
+            tls.say(&[wish.message(), holder.prove(&[], &signed)?].concat());
         }
         let mut connection = Connection::opened(opener, node, &keys, Box::new(tls), took);
         let (ruling, mut own) = (connection.ruling(), None);
@@ -241,7 +280,7 @@ impl Hearing {
             () = serve => unreachable!("it never ends"),
         };
         let Ok(Ok(ruling)) = ruling else {
-            return Ok(Step::Unopened);
+            return Err(Step::Broke(io::ErrorKind::TimedOut.into()));
         };
         let ruling = wire::decode(&ruling).map_err(|_| forged(address))?;
         Ok(Step::Ruled(verdict_in(ruling, &envelope, address)?, None))
@@ -252,15 +291,14 @@ impl Hearing {
         address: &str,
         mut stream: Box<TlsStream<TcpStream>>,
         handshake: Duration,
-    ) -> Result<Step, Error> {
-        let explain = |error: io::Error| driver::explain(address, &error);
+    ) -> Result<Step, Step> {
         if self.trust.petition_key.get().is_none() {
             let key = ask(&mut stream, &Petition::for_key(self.trust.signer), &[]).await;
-            self.learn_key(address, key.map_err(explain)?)?;
+            self.learn_key(address, key?)?;
         }
         let ((envelope, petition), wish) = (self.seal()?, self.stay.as_ref().map(|_| Wish::new()));
         let after = wish.as_ref().map_or(Vec::new(), Wish::message);
-        let ruling = ask(&mut stream, &petition, &after).await.map_err(explain)?;
+        let ruling = ask(&mut stream, &petition, &after).await?;
         let staying = wish.map(|wish| Staying {
             stream,
             handshake,

@@ -65,8 +65,15 @@ impl Opener {
         if !self.knock.load(hello) {
             return Err(io::ErrorKind::Unsupported.into());
         }
-        self.repeat = repeats.then(|| (Instant::now() + REPEAT_AFTER, REPEAT_AFTER));
+        if repeats {
+            self.keep_greeting();
+        }
         self.carrier.send_all(&self.knock.datagrams())
+    }
+
+    /// Its hello goes again from now on, until it is welcomed.
+    pub fn keep_greeting(&mut self) {
+        (self.repeat).get_or_insert((Instant::now() + REPEAT_AFTER, REPEAT_AFTER));
     }
 
     pub fn leave(mut self) {

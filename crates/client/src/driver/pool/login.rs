@@ -51,7 +51,6 @@ impl Pool {
             Progress::Opened(address, connection, challenge) => {
                 let mut link = self.new_link(address, connection, self.tls.clone(), now);
                 link.offered = Some(challenge).filter(|_| self.atlas.is_blank());
-                self.opens = true;
                 self.links.push(link);
                 self.rank_links();
             }
@@ -63,10 +62,11 @@ impl Pool {
             Progress::Passed(credential, address, kept) => {
                 (self.login, self.trouble, self.search) = (None, None, Search::new(now));
                 self.tls = self.trust.tls(&credential);
+                self.opens = kept.is_none();
                 self.seeds.begin_at(address.clone(), kept);
                 for link in &mut self.links {
                     link.tls = self.tls.clone();
-                    match link.address == address || link.app.is_some() {
+                    match self.opens && link.address == address || link.app.is_some() {
                         // Not before, or the ruling's wait would pass for distance.
                         true => link.ping(epoch, &mut self.credit, now),
                         false => link.retire(),
