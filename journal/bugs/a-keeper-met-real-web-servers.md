@@ -13,4 +13,4 @@
 
 **Cost.** None measured.
 
-**Tests.** `a_keeper_takes_a_key_set_as_web_servers_give_it`, and for the log `a_keeper_stays_with_its_certifier_also_if_it_was_named_before_the_raise`. No test of the project has an address that drops packets.
+**Tests.** `a_keeper_takes_a_key_set_as_web_servers_give_it`, and for the log `a_keeper_stays_with_its_certifier_also_if_it_was_named_before_the_raise`. Also `an_address_that_drops_packets_leaves_time_for_the_next`.

@@ -10,6 +10,6 @@
 
 **Cost.** One more record after an order with new keys, which like any publication ends a waiting proposal for that CA. A wrong file by hand stays until the keeper's source changes or is touched, and the keeper says so.
 
-**What is left.** Until a keeper has confirmed the admins' keys, its older file replaces them. That is how it mends an order from an old checkout.
+**What is left.** Until a keeper has confirmed the admins' keys, its older file replaces them. That is how it mends an order from an old checkout. [A later fix](a-keepers-dates-mixed-three-clocks.md) tells the two apart.
 
 **Tests.** `no_older_set_replaces_the_admins_keys_once_a_keeper_has_confirmed_them` and `a_keepers_older_file_does_not_undo_one_that_was_published_by_hand`.

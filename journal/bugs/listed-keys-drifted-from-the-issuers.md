@@ -10,7 +10,7 @@
 - When it was last known to be current, from `Age` and `Date`. That must be after the listed keys', so a stale cache overrules neither a keeper nor the admins.
 - When it last changed, from `Last-Modified` or the file. That must not be before the last keeper's set. From format 8 the registry keeps it, so it holds across restarts and between two keepers. An order with other keys clears it.
 
-If an admin's clock leads cluster time by over 5 s, the order's keys get cluster time. No test of the project moves an admin's clock for that.
+If an admin's clock leads cluster time by over 5 s, the order's keys get cluster time. `an_order_from_a_fast_clock_bars_no_keeper` shows that. The dates have [since been replaced](a-keepers-dates-mixed-three-clocks.md).
 
 **Wrong guesses.** With only the date of change, no keeper could mend an order, which is always later. With only the other, two keepers whose files differ would take turns every 10 s.
 An [earlier fix](an-old-file-undid-a-keepers-keys.md) had refused to publish again, since that undoes the admins' removal of a stolen key. But the keeper's next change undid it anyway. They now drop the keeper for that, and the command says so.

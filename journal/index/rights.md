@@ -35,7 +35,9 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A team's file changed another team's clients](../bugs/a-teams-file-changed-anothers-clients.md) | 0.8.0 | current |
 | [A revoked person kept a certificate from another group](../bugs/a-revoked-person-kept-another-groups-certificate.md) | 0.8.0 | current |
 | [A keeper's `publish` said "Done" before key nodes had saved it](../bugs/a-publish-said-done-unsaved.md) | 0.8.0 | current |
+| [One date stood for three things](../bugs/a-keepers-dates-mixed-three-clocks.md) | 0.8.0 | current |
 | [A keeper's certificate ended in silence](../bugs/a-keepers-certificate-ended-in-silence.md) | 0.8.0 | current |
+| [A keeper's certifier was whoever came first](../bugs/a-keeper-was-whoever-came-first.md) | 0.8.0 | current |
 | [A keeper failed at real web servers](../bugs/a-keeper-met-real-web-servers.md) | 0.8.0 | current |
 | [Three known issues of access that are limits](../bugs/three-limits-of-access.md) | 0.7.0 | current |
 | [Carrying out one issuer's proposal ended another's](../bugs/one-issuers-proposal-ended-anothers.md) | 0.7.0 | current |

@@ -68,6 +68,9 @@ pub struct Custody {
     /// When each key last lost its duties, in cluster time. One that gets them back looks the same after each time.
     #[serde(with = "crate::format::since_8")]
     pub dismissed_ms: BTreeMap<PublicKey, u64>,
+    /// Those of [`Self::upheld`] whose duties had limits.
+    #[serde(with = "crate::format::since_8")]
+    pub upheld_visitors: BTreeSet<(PublicKey, AppName)>,
 }
 
 /// The policy that a restore began with.
@@ -226,6 +229,11 @@ impl Custody {
         end.is_some_and(|it| *it == ENDED || time_ms > *it) && !self.stands_by(certifier, app)
     }
 
+    /// Whether it was dismissed, and none of its clients were kept.
+    pub fn has_ended_all(&self, key: &PublicKey) -> bool {
+        (self.graces.get(key)).is_some_and(|it| it.values().all(|end| *end == ENDED))
+    }
+
     /// For a restore, which is no raise: a backup from before format 4 has no ends.
     pub fn end_undated_graces(&mut self, dismissed_by_ms: u64) {
         for key in &self.dismissed {
@@ -243,6 +251,7 @@ impl Custody {
             dismissed,
             upheld,
             upheld_admins,
+            upheld_visitors,
             graces,
             renewal_mark,
             renewals,
@@ -262,14 +271,22 @@ impl Custody {
         self.dismissed.clone_from(dismissed);
         self.upheld.clone_from(upheld);
         self.upheld_admins.clone_from(upheld_admins);
+        self.upheld_visitors.clone_from(upheld_visitors);
         self.graces.clone_from(graces);
         self.origins.clone_from(origins);
         self.dismissed_ms.clone_from(dismissed_ms);
         (self.renewal_mark, self.renewals) = (*renewal_mark, *renewals);
         self.renewals_ended = *renewals_ended;
         for (key, duties) in delegates {
-            let apps = duties.iter().filter_map(Duty::app);
-            self.upheld.extend(apps.map(|app| (*key, app.clone())));
+            for app in duties.iter().filter_map(Duty::app) {
+                let entry = (*key, app.clone());
+                if duties.contains(&Duty::Certify(app.clone())) {
+                    self.upheld_visitors.remove(&entry);
+                } else if !self.upheld.contains(&entry) {
+                    self.upheld_visitors.insert(entry.clone());
+                }
+                self.upheld.insert(entry);
+            }
         }
     }
 
@@ -306,6 +323,7 @@ impl Custody {
             CustodyChange::Dismiss(key) => {
                 self.delegates.remove(&key);
                 self.upheld.retain(|it| it.0 != key);
+                self.upheld_visitors.retain(|it| it.0 != key);
                 self.upheld_admins.remove(&key);
                 self.dismissed.insert(key);
             }

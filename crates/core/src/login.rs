@@ -22,7 +22,7 @@ use crate::{
     crypto::{BadSeal, Cipher, Sealed, SecretKey, Signed, Statement, UnsealKey},
     error::Error,
     ids::{AppName, Hash, Nonce, PublicKey, SealKey},
-    policy::{Anchors, CaName},
+    policy::{Anchors, CaName, CopyDates},
     wire,
 };
 
@@ -173,11 +173,14 @@ pub enum Wish {
     Publish {
         ca: CaName,
         file: String,
-        /// When the file was last known to be the present one, so that an older file can't replace a newer one.
+        /// When the file was read, so that a plea that is held can't replace a later one. Without `copy`, less its age.
         as_of_ms: u64,
-        /// When it last changed, if its source says. A copy that is behind can't always tell that it is.
+        /// A keeper that tells this can get [`Verdict::Awaited`].
         #[serde(with = "crate::format::since_8")]
-        changed_ms: u64,
+        copy: Option<CopyDates>,
+        /// Its last plea had the same file, and was answered. So none of its earlier ones can still be taken.
+        #[serde(with = "crate::format::since_8")]
+        is_repeat: bool,
     },
 }
 
@@ -188,6 +191,8 @@ pub enum Verdict {
     Listed,
     /// It has taken them, and the plea must be repeated.
     Taken,
+    /// Format 8's. It lists them, but the plea must be repeated until that is safe.
+    Awaited,
 }
 
 /// A keeper's new anchors, which a replica has verified.
@@ -198,7 +203,7 @@ pub struct Publication {
     pub anchors: Anchors,
     pub as_of_ms: u64,
     #[serde(with = "crate::format::since_8")]
-    pub changed_ms: u64,
+    pub copy: CopyDates,
 }
 
 /// The key of one petition and its ruling.

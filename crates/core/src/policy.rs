@@ -3,6 +3,7 @@
 mod apps;
 mod bond;
 mod clients;
+mod copies;
 mod endings;
 mod identity;
 mod keepers;
@@ -28,7 +29,9 @@ use std::{
 pub use apps::{Apps, Share};
 pub use bond::Bond;
 pub use clients::{ClientId, Expiry, RevokedClients, Scope};
+pub use copies::{CopyDates, Heard, KeyHistory, SetId};
 pub use identity::{Chain, ClientUri};
+pub use keepers::Issued;
 pub use mappings::{Mappings, UriMapping};
 pub use moment::Moment;
 pub use named::{Anchors, CaName, Named, Tokens, check_anchors, uri_prefix};

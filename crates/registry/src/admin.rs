@@ -21,7 +21,7 @@ mod worded;
 
 use std::{collections::BTreeSet, fmt};
 
-pub use certify::Certify;
+pub use certify::{Certify, may_have_forgotten_certifiers};
 pub use delegates::{Lineup, Member, Members};
 pub use grounds::{Denial, Obstacle};
 use kedge_core::{
@@ -32,7 +32,7 @@ use kedge_core::{
     epoch::ForeignEpoch,
     format::{Format, since_2, since_3, since_5},
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
-    policy::{Caller, ClientCa, Quota, Rates, Role, RoleName, UriScheme},
+    policy::{Caller, ClientCa, Issued, Quota, Rates, Role, RoleName, UriScheme},
     roots::RootChange,
     trust::{Endorsed, Succession},
     view::View,
@@ -458,6 +458,22 @@ pub struct ActionRecord {
     /// Stands for the setting that it replaced.
     #[serde(with = "since_3")]
     pub topic: Option<Hash>,
+}
+
+/// `records` are the admin log's newest, in its order.
+pub fn issued_in<'a>(records: impl DoubleEndedIterator<Item = &'a ActionRecord>) -> Issued {
+    let mut issued = Issued {
+        newest: Vec::new(),
+        is_all: true,
+    };
+    for record in records.rev() {
+        issued.is_all = record.number == 1;
+        let uri = Certify::uri_in(&record.description).filter(|_| record.refusal.is_none());
+        issued
+            .newest
+            .extend(uri.map(|it| (it, record.signers.clone())));
+    }
+    issued
 }
 
 impl ActionRecord {

@@ -53,6 +53,7 @@ impl Registry {
             view,
             time_ms,
             now,
+            keepers_heard: self.state().keepers_heard.clone(),
             awaits_witnesses: self.could_lose_a_publication(),
         };
         self.outputs.push_back(Output::Hear(Box::new(hearing)));

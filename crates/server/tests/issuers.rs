@@ -136,6 +136,7 @@ impl Scene {
             time_ms: NOW_MS,
             now: None,
             awaits_witnesses: false,
+            keepers_heard: &Default::default(),
         };
         self.notary.rule(petition, facts).0
     }

@@ -100,6 +100,7 @@ impl Scene {
             time_ms: *time_ms,
             now: *now,
             awaits_witnesses: false,
+            keepers_heard: &Default::default(),
         };
         let (Ruling::Key(key), _) = self.notary.rule(&Petition::Key, facts) else {
             panic!("no key");

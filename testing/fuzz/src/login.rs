@@ -40,6 +40,7 @@ pub fn petition(input: &[u8]) {
             Facts {
                 now: None,
                 awaits_witnesses: false,
+                keepers_heard: &Default::default(),
                 view,
                 time_ms: 1 << 40,
             },

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, fmt};
 
 use serde::{Deserialize, Serialize};
 
+use super::KeyHistory;
 use crate::ids::{AppName, Hash, PublicKey};
 
 /// Who could vouch for a CA's keeper when it was named.
@@ -15,34 +16,40 @@ pub struct Bond {
     pub apps: BTreeSet<Option<AppName>>,
     /// The delegates whose certificates count. Those of admins always do.
     pub certifiers: BTreeSet<PublicKey>,
-    /// The keeper has been heard, and no certifier but its own is left.
-    pub is_settled: bool,
-    /// When the listed keys last changed at their source, if a keeper has said so.
-    pub changed_ms: u64,
+    /// The others that may have certified it by then, as far as the admin log could say. Each counts until it does so again.
+    pub presumed: BTreeSet<PublicKey>,
+    /// Nobody was known to have certified it, so the first to do so is its certifier.
+    pub is_vacant: bool,
+    pub history: KeyHistory,
 }
 
 impl Bond {
-    /// † Once the keeper's certifier is known, no other can make a second keeper.
-    pub fn settle_on(&mut self, certifiers: &[PublicKey]) {
-        if !std::mem::replace(&mut self.is_settled, true) {
-            self.certifiers.retain(|it| certifiers.contains(it));
+    pub(super) fn counts(&self, delegate: &PublicKey) -> bool {
+        self.certifiers.contains(delegate) || self.presumed.contains(delegate)
+    }
+
+    /// The first keeper is known, with the delegate that has certified it, if one has.
+    pub fn fill(&mut self, certifier: Option<PublicKey>) {
+        if std::mem::take(&mut self.is_vacant) {
+            // † Once the keeper's certifier is known, no other can make a second keeper.
+            let presumed = std::mem::take(&mut self.presumed);
+            (self.certifiers).extend(certifier.filter(|it| presumed.contains(it)));
         }
     }
 
-    /// Whether hearing its keeper would change who can be that.
-    pub fn awaits_keeper(&self) -> bool {
-        !self.is_settled && !self.certifiers.is_empty()
-    }
-
-    /// To what both allow.
+    /// To what both allow. Their histories are another matter.
     pub(super) fn narrow_as(&mut self, later: &Self) {
         let both = |it: &&Option<AppName>| self.has_app(it) && later.has_app(it);
+        let certifiers = &self.certifiers & &later.certifiers;
+        let presumed = self.certifiers.union(&self.presumed).copied();
         *self = Self {
             cas: &self.cas & &later.cas,
             apps: self.apps.union(&later.apps).filter(both).cloned().collect(),
-            certifiers: &self.certifiers & &later.certifiers,
-            is_settled: self.is_settled || later.is_settled,
-            changed_ms: self.changed_ms,
+            presumed: (presumed.filter(|it| later.counts(it) && !certifiers.contains(it)))
+                .collect(),
+            certifiers,
+            is_vacant: self.is_vacant && later.is_vacant,
+            history: self.history.clone(),
         };
     }
 
@@ -64,7 +71,7 @@ impl fmt::Display for Bond {
             Some(hash) => format!("CA {hash:.16}"),
             None => "an admin".into(),
         });
-        let keys = self.certifiers.iter().map(|it| format!("key {it}"));
+        let keys = (self.certifiers.union(&self.presumed)).map(|it| format!("key {it}"));
         let [apps, vouchers] = [Vec::from_iter(apps), Vec::from_iter(cas.chain(keys))];
         let [apps, vouchers] = [apps, vouchers].map(|it| it.join(" or "));
         write!(f, "a client of {apps} that {vouchers} has certified")

@@ -149,6 +149,7 @@ impl Policy {
                 && theirs.has_newer_keys(own, age)
             {
                 (own.anchors, own.as_of_ms) = (theirs.anchors.clone(), theirs.as_of_ms);
+                own.add_history_of(theirs);
             }
         }
     }
@@ -234,8 +235,15 @@ impl Named {
         age == Age::Later || self.as_of_ms > backups.as_of_ms
     }
 
+    fn add_history_of(&mut self, other: &Self) {
+        if let Some((own, theirs)) = self.bond.as_mut().zip(other.bond.as_ref()) {
+            own.history.add(&theirs.history);
+        }
+    }
+
     fn narrow_as(&mut self, later: &Self, age: Age) -> Vec<String> {
         let has_newer_keys = later.has_newer_keys(self, age);
+        self.add_history_of(later);
         // With no `..`, so that a new field is not forgotten here.
         let Self {
             name,

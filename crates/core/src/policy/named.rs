@@ -11,7 +11,9 @@ use std::{
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Bond, Caller, ClientCa, ClientId, Policy, UriMapping, UriScheme};
+use super::{
+    Bond, Caller, ClientCa, ClientId, CopyDates, Heard, Policy, SetId, UriMapping, UriScheme,
+};
 use crate::{
     format::since_6,
     ids::{AppName, Hash},
@@ -141,6 +143,10 @@ impl ClientCa {
                 as_of_ms: 0,
                 twins: BTreeSet::new(),
                 is_separate: false,
+                bond: it.bond.map(|it| Bond {
+                    history: Default::default(),
+                    ..it
+                }),
                 ..*it
             })
         };
@@ -164,19 +170,57 @@ impl Named {
 
     /// From format 8, whether hearing its keeper would change who can be that. A restored listing may have no bond yet.
     pub fn awaits_keeper(&self) -> bool {
-        self.bond.as_ref().is_none_or(Bond::awaits_keeper)
+        self.bond.as_ref().is_none_or(|it| it.is_vacant)
     }
 
-    /// From format 8, whether a keeper's file with the same keys and this date is the first to date them.
-    pub fn is_first_dated_by(&self, changed_ms: u64) -> bool {
-        changed_ms > 0 && self.bond.as_ref().is_none_or(|it| it.changed_ms == 0)
+    /// The same, if it is about the keys that are listed now.
+    pub fn still<'a>(&self, heard: Option<&'a Heard>) -> Option<&'a Heard> {
+        heard.filter(|it| it.keys == SetId::of(&self.anchors))
     }
 
-    /// Whether its keys give way to those of a keeper's file with these dates.
-    pub fn is_older_than(&self, as_of_ms: u64, changed_ms: u64) -> bool {
-        let last_ms = self.bond.as_ref().map_or(0, |it| it.changed_ms);
-        // † An older set may have a key that was withdrawn since.
-        as_of_ms > self.as_of_ms && (changed_ms == 0 || changed_ms >= last_ms)
+    /// Whether its keys give way to those of a keeper's copy, which was read at `as_of_ms`.
+    pub fn is_older_than(&self, as_of_ms: u64, copy: CopyDates, heard: Option<&Heard>) -> bool {
+        // † A publication that was held must not undo a later one, also if that found its keys listed.
+        let last_ms = self.still(heard).map_or(0, |it| it.as_of_ms);
+        as_of_ms > self.as_of_ms.max(last_ms) && !copy.is_before(self.dates(heard))
+    }
+
+    /// Takes a keeper's keys, which may be the same. Returns what is then known of them.
+    pub fn take(
+        &mut self,
+        anchors: &Anchors,
+        as_of_ms: u64,
+        copy: CopyDates,
+        heard: Option<&Heard>,
+    ) -> Heard {
+        let (last, keys) = (self.dates(heard), SetId::of(anchors));
+        if *anchors == self.anchors {
+            let as_of_ms = self.still(heard).map_or(0, |it| it.as_of_ms).max(as_of_ms);
+            // † Or an older copy could replace the admins' keys, although the keeper has had those.
+            let copy = last.or_later(copy);
+            return Heard {
+                keys,
+                as_of_ms,
+                copy,
+            };
+        }
+        if let Some(bond) = &mut self.bond {
+            (bond.history).on_publication(SetId::of(&self.anchors), last, copy);
+        }
+        (self.anchors, self.as_of_ms) = (anchors.clone(), as_of_ms);
+        Heard {
+            keys,
+            as_of_ms,
+            copy,
+        }
+    }
+
+    fn dates(&self, heard: Option<&Heard>) -> CopyDates {
+        let listed = self.bond.as_ref().map(|it| it.history.dates);
+        let heard = self.still(heard).map(|it| it.copy);
+        listed
+            .unwrap_or_default()
+            .or_later(heard.unwrap_or_default())
     }
 }
 

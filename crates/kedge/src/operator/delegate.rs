@@ -178,8 +178,8 @@ fn remove(operator: &mut Operator, key: PublicKey, keep_clients: bool) -> Result
             certifies || custody.upheld_admins.contains(&key) || custody.dismissed.contains(&key)
         }
     };
-    // The old cluster may have named it after the backup.
-    let is_unknown = status.view.policy.has_inherited_cas()
+    // The old cluster may have named it after the backup, or in orders that a recovery lost.
+    let is_unknown = kedge_registry::admin::may_have_forgotten_certifiers(&status.view)
         && !(custody.can_dismiss(&key)
             || custody.dismissed.contains(&key)
             || admins.keys.contains(&key));
@@ -193,7 +193,7 @@ fn remove(operator: &mut Operator, key: PublicKey, keep_clients: bool) -> Result
     let mut report = proposal::order_at(operator, disowning, &status)?;
     if is_unknown {
         report.exit = crate::exit::NOT_FOUND;
-        report.text += "\nThis cluster knows no duty of that key, so check its spelling. If it certified clients before the restore, those are cut off.";
+        report.text += "\nThis cluster knows no duty of that key, so check its spelling. If it certified clients before a restore or a recovery, those are cut off.";
     }
     Ok(report)
 }

@@ -16,7 +16,7 @@ use kedge_core::{
     },
     view::View,
 };
-use kedge_registry::admin::{Action, Certify, Status};
+use kedge_registry::admin::{Action, Status, issued_in};
 use kedge_registry::overlap::{check_revives_none, twins_of};
 use kedge_server::{
     files,
@@ -24,13 +24,15 @@ use kedge_server::{
 };
 use serde_json::json;
 
-use super::{Operator, Registry, issue, naming, proposal, root};
+use super::{Operator, Registry, admins, issue, naming, proposal, root};
 use crate::report::{Report, quoted};
 
 const MAX_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 /// Cluster time trails by a second or so.
 pub const MIN_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_LEAD_MS: u64 = 5000;
+/// Of the admin log, for a keeper's certifier. They take some 12 MB.
+const RECORDS_SEARCHED: u64 = 1 << 16;
 
 #[derive(Args)]
 pub struct AddIssuer {
@@ -319,21 +321,23 @@ pub fn named(
 
 pub fn order(operator: &mut Operator, mut ca: ClientCa, status: &Status) -> Result<Report> {
     let policy = &status.view.policy;
+    // Until a date that is ahead has come, nobody could replace the keys.
+    if let Some(named) =
+        (ca.named.as_mut()).filter(|it| it.as_of_ms > status.stamp.time_ms + MAX_LEAD_MS)
+    {
+        named.as_of_ms = status.stamp.time_ms;
+    }
     let (twins, bond) = (twins_of(policy, &ca), bond_for(operator, &ca, policy)?);
     let mut is_overruled = false;
     if let Some(named) = &mut ca.named {
         let listed = last_listing(policy, &named.name).filter(|it| it.keeper.is_some());
         is_overruled = bond.is_some() && listed.is_some_and(|it| it.anchors != named.anchors);
         (named.twins, named.bond) = (twins, bond.filter(|_| status.view.format >= Format::V8));
-        // Until a date that is ahead has come, nobody could replace the keys.
-        if named.as_of_ms > status.stamp.time_ms + MAX_LEAD_MS {
-            named.as_of_ms = status.stamp.time_ms;
-        }
     }
     check_revives_none(policy, &ca).map_err(anyhow::Error::msg)?;
     let mut report = proposal::order_at(operator, Action::AddClientCa(ca), status)?;
     if is_overruled {
-        report.text += "\nA running keeper puts the keys of its own source back. To overrule it, leave out --keeper.";
+        report.text += "\nA running keeper can put the keys of its own source back. To overrule it, leave out --keeper.";
     }
     Ok(report)
 }
@@ -341,26 +345,19 @@ pub fn order(operator: &mut Operator, mut ca: ClientCa, status: &Status) -> Resu
 /// Who could vouch for the keeper that this order names.
 fn bond_for(operator: &Operator, ca: &ClientCa, policy: &Policy) -> Result<Option<Bond>> {
     let pattern = ca.named.as_ref().and_then(|it| it.keeper.as_ref());
-    let Some((pattern, mut bond)) = pattern.zip(policy.next_bond(ca)) else {
+    let issued = || {
+        let registry = Registry::connect(operator)?;
+        let count = registry.actions(None)?.last().map_or(0, |it| it.number);
+        let log = admins::actions_from(&registry, count.saturating_sub(RECORDS_SEARCHED))?;
+        anyhow::Ok(issued_in(log.iter()))
+    };
+    let Some((pattern, bond)) = pattern.zip(policy.next_bond(ca, issued)?) else {
         return Ok(None);
     };
     ensure!(
         !bond.cas.is_empty(),
         "no client could be the keeper {pattern}: no trusted CA admits it, or several do for different apps; `kedge ca list` shows their mappings"
     );
-    if bond.awaits_keeper()
-        && let ["kedge:", "", app, instance, _] = Vec::from_iter(pattern.split('/'))[..]
-        && let Ok(app) = app.parse()
-    {
-        let log = Registry::connect(operator)?.actions(None)?;
-        let mut log = log.iter().filter(|it| it.refusal.is_none());
-        // † The admins mean the client that has this name now, and not whom its app's other certifiers give that.
-        let last = log.rfind(|it| Certify::instance_in(&it.description, &app) == Some(instance));
-        let is_there = |key| policy.admins.keys.contains(key) || bond.certifiers.contains(key);
-        if let Some(last) = last.filter(|it| it.signers.iter().any(is_there)) {
-            bond.settle_on(&last.signers);
-        }
-    }
     Ok(Some(bond))
 }
 

@@ -8,13 +8,16 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::Args;
 use kedge_client::{Client, Dates, Notary, Profile, files::read_text};
-use kedge_core::policy::CaName;
+use kedge_core::{
+    format::Format,
+    policy::{CaName, CopyDates},
+};
 use kedge_server::notary::anchors;
 use serde_json::json;
 
 use super::{
     log,
-    web::{WebFile, unix_ms},
+    web::{Reading, WebFile, unix_ms},
 };
 use crate::{
     exit,
@@ -59,30 +62,29 @@ impl Publish {
             return self.follow(&client, notary, json).await;
         }
         let (text, dates) = self.read().await?;
-        let changed = self.publish(&client, notary, &text, dates).await?;
+        let changed = self.publish(&client, notary, &text, dates, false).await?;
         (client.unsaved_renewal().iter()).for_each(|it| eprintln!("kedge: {it}"));
         warn_of_end(&client);
         self.report(&text, changed).print(json).map(drop)
     }
 
-    async fn read(&self) -> Result<(String, Dates)> {
+    async fn read(&self) -> Result<(String, Reading)> {
         let Some(file) = &self.file else {
             return self.web.fetch().await;
         };
-        let as_of_ms = unix_ms(SystemTime::now());
-        let changed_ms = if self.follow {
-            // A pipe has no date.
-            let dated = file.metadata().ok().filter(|it| it.is_file());
-            dated.map(|it| it.modified()).transpose()?.map(unix_ms)
-        } else {
-            // One that is given by hand is meant now, so no keeper's older file undoes it.
-            Some(as_of_ms)
+        let at_ms = unix_ms(SystemTime::now());
+        // † One that is given by hand is meant now, so no keeper's older file undoes it. So is a pipe's.
+        let dated = file
+            .metadata()
+            .ok()
+            .filter(|it| self.follow && it.is_file());
+        let changed_ms = dated.map(|it| it.modified()).transpose()?.map(unix_ms);
+        let copy = CopyDates {
+            // † Nothing says that whatever fills it has looked since.
+            current_ms: changed_ms.unwrap_or(at_ms),
+            changed_ms: changed_ms.unwrap_or_default(),
         };
-        let dates = Dates {
-            as_of_ms,
-            changed_ms,
-        };
-        Ok((read_text(file)?.to_string(), dates))
+        Ok((read_text(file)?.to_string(), Reading { at_ms, copy }))
     }
 
     /// Returns whether the listed ones were others.
@@ -91,9 +93,19 @@ impl Publish {
         client: &Client,
         notary: &Notary,
         text: &str,
-        dates: Dates,
+        Reading { at_ms, copy }: Reading,
+        is_repeat: bool,
     ) -> Result<bool> {
         let (keeper, file) = (client.credential().await?, anchors::without_chains(text));
+        let dates = match client.has_format(Format::V8).await? {
+            true => Dates {
+                as_of_ms: at_ms,
+                copy: Some(copy),
+                is_repeat,
+            },
+            false if self.file.is_some() => Dates::as_of(at_ms),
+            false => Dates::as_of(copy.current_ms),
+        };
         let changed = (notary.publish_copy(&keeper, &self.name, &file, dates)).await?;
         if changed {
             exit::note_change();
@@ -153,7 +165,9 @@ impl Publish {
         }
         // One that fails may have applied.
         let is_repeat = following.published.take().is_some_and(|it| it.0 == text);
-        let changed = self.publish(client, notary, &text, dates).await?;
+        let changed = self
+            .publish(client, notary, &text, dates, is_repeat)
+            .await?;
         if changed || !is_repeat {
             self.report(&text, changed).print(json)?;
         }
@@ -163,8 +177,8 @@ impl Publish {
 }
 
 impl Following {
-    fn is_due(&self, text: &str, dates: Dates) -> Result<bool> {
-        if let Some(((newest, newest_ms), changed_ms)) = self.newest.as_ref().zip(dates.changed_ms)
+    fn is_due(&self, text: &str, dates: Reading) -> Result<bool> {
+        if let (Some((newest, newest_ms)), changed_ms @ 1..) = (&self.newest, dates.copy.changed_ms)
         {
             // † It may have a key that was withdrawn since.
             let is_new_enough = text == newest || changed_ms >= *newest_ms;
@@ -179,9 +193,9 @@ impl Following {
         Ok(!self.published.as_ref().is_some_and(is_fresh))
     }
 
-    fn note(&mut self, text: String, dates: Dates) {
+    fn note(&mut self, text: String, dates: Reading) {
         let known_ms = self.newest.take().filter(|it| it.0 == text).map(|it| it.1);
-        let changed_ms = dates.changed_ms.map(|it| it.min(dates.as_of_ms));
+        let changed_ms = Some(dates.copy.changed_ms.min(dates.at_ms)).filter(|it| *it > 0);
         self.newest = changed_ms.max(known_ms).map(|it| (text.clone(), it));
         self.published = Some((text, Instant::now()));
     }
@@ -196,9 +210,12 @@ fn warn_of_end(client: &Client) {
 
 #[test]
 fn a_keeper_sends_the_same_keys_again_but_never_an_older_copy() {
-    let dates = |changed_ms| Dates {
-        as_of_ms: 100,
-        changed_ms,
+    let dates = |changed_ms: Option<u64>| Reading {
+        at_ms: 100,
+        copy: CopyDates {
+            current_ms: 100,
+            changed_ms: changed_ms.unwrap_or_default(),
+        },
     };
     let mut following = Following::default();
     following.note("new".into(), dates(Some(50)));

@@ -8,8 +8,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use kedge_client::{Dates, files};
-use kedge_core::clock::parse_date;
+use kedge_client::files;
+use kedge_core::{clock::parse_date, policy::CopyDates};
 use reqwest::{
     Certificate, Url,
     header::{AGE, CACHE_CONTROL, DATE, HeaderMap, LAST_MODIFIED},
@@ -34,15 +34,18 @@ pub struct WebFile {
     url_token: Option<PathBuf>,
 }
 
+/// When a file was read, and how old it was.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub at_ms: u64,
+    pub copy: CopyDates,
+}
+
 impl WebFile {
     /// Reads the roots and the token each time, since Kubernetes replaces both.
-    pub async fn fetch(&self) -> Result<(String, Dates)> {
+    pub async fn fetch(&self) -> Result<(String, Reading)> {
         let url = self.url.as_ref().context("give a file or --url")?;
-        let mut http = reqwest::Client::builder()
-            .user_agent(concat!("kedge/", env!("CARGO_PKG_VERSION")))
-            .redirect(redirect::Policy::none())
-            .connect_timeout(CONNECT_PATIENCE)
-            .timeout(PATIENCE);
+        let mut http = fetcher();
         if is_loopback(url) {
             http = http.no_proxy();
         }
@@ -69,17 +72,27 @@ impl WebFile {
     }
 }
 
-/// † A cache may answer from its copy all the same. Its age is reckoned as in RFC 9111, section 4.2.3.
-fn dates_of(headers: &HeaderMap, asked_ms: u64) -> Dates {
+fn fetcher() -> reqwest::ClientBuilder {
+    reqwest::Client::builder()
+        .user_agent(concat!("kedge/", env!("CARGO_PKG_VERSION")))
+        .redirect(redirect::Policy::none())
+        .connect_timeout(CONNECT_PATIENCE)
+        .timeout(PATIENCE)
+}
+
+/// The server's clock may be wrong, so its dates say only which of its copies is the later.
+fn dates_of(headers: &HeaderMap, asked_ms: u64) -> Reading {
     let text = |name| headers.get(name)?.to_str().ok();
     let date = |name| Some(unix_ms(parse_date(text(name)?)?));
     let age_s = text(AGE).and_then(|it| it.split(',').next()?.trim().parse().ok());
-    let by_age = asked_ms.saturating_sub(age_s.unwrap_or(0u64).saturating_mul(1000));
-    // It is in whole seconds.
-    let by_date = date(DATE).map_or(u64::MAX, |it| it + 999);
-    Dates {
-        as_of_ms: by_age.min(by_date),
-        changed_ms: date(LAST_MODIFIED),
+    let copy = CopyDates {
+        // † A cache may answer from its copy all the same.
+        current_ms: asked_ms.saturating_sub(age_s.unwrap_or(0u64).saturating_mul(1000)),
+        changed_ms: date(LAST_MODIFIED).or(date(DATE)).unwrap_or_default(),
+    };
+    Reading {
+        at_ms: asked_ms,
+        copy,
     }
 }
 
@@ -109,17 +122,47 @@ pub fn is_loopback(url: &Url) -> bool {
 }
 
 #[test]
-fn a_copy_is_as_old_as_its_age_or_its_date_says() {
+fn a_copy_is_as_old_as_its_age_says_whatever_its_servers_clock() {
     let (date, date_ms) = ("Sun, 06 Nov 1994 08:49:37 GMT", 784_111_777_000);
     let dates = |headers: &[(&'static str, &str)]| {
         let header = |it: &(&str, &str)| (it.0.parse().unwrap(), it.1.parse().unwrap());
-        let dates = dates_of(&headers.iter().map(header).collect(), date_ms + 60_000);
-        (dates.as_of_ms.checked_sub(date_ms), dates.changed_ms)
+        let copy = dates_of(&headers.iter().map(header).collect(), date_ms + 60_000).copy;
+        (copy.current_ms.checked_sub(date_ms), copy.changed_ms)
     };
-    assert_eq!(dates(&[]), (Some(60_000), None));
-    assert_eq!(dates(&[("age", "20")]), (Some(40_000), None));
-    assert_eq!(dates(&[("age", "20"), ("date", date)]), (Some(999), None));
-    assert_eq!(dates(&[("age", &u64::MAX.to_string())]), (None, None));
-    let changed = dates(&[("last-modified", date)]);
-    assert_eq!(changed, (Some(60_000), Some(date_ms)));
+    assert_eq!(dates(&[]), (Some(60_000), 0));
+    assert_eq!(dates(&[("age", "20")]), (Some(40_000), 0));
+    assert_eq!(dates(&[("age", &u64::MAX.to_string())]), (None, 0));
+    assert_eq!(dates(&[("date", date)]), (Some(60_000), date_ms));
+    let later = ("date", "Sun, 06 Nov 1994 08:49:38 GMT");
+    assert_eq!(
+        dates(&[("last-modified", date), later]),
+        (Some(60_000), date_ms)
+    );
+}
+
+#[tokio::test]
+async fn an_address_that_drops_packets_leaves_time_for_the_next() {
+    use std::io::{Read, Write};
+
+    // Once its queue is full, a listener that accepts nothing drops what comes.
+    let dead = tokio::net::TcpSocket::new_v4().unwrap();
+    dead.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    let dead = dead.listen(0).unwrap();
+    let dead = (dead.local_addr().unwrap(), dead);
+    let queue = || std::net::TcpStream::connect_timeout(&dead.0, Duration::from_millis(200)).ok();
+    let _queued = Vec::from_iter(std::iter::from_fn(queue));
+    let live = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let addresses = [dead.0, live.local_addr().unwrap()];
+    std::thread::spawn(move || {
+        let mut stream = live.accept().unwrap().0;
+        assert!(stream.read(&mut [0; 1024]).unwrap() > 0);
+        stream
+            .write_all(b"HTTP/1.1 204 No Content\r\n\r\n")
+            .unwrap();
+    });
+    let http = fetcher()
+        .no_proxy()
+        .resolve_to_addrs("localhost", &addresses);
+    let answer = http.build().unwrap().get("http://localhost/").send().await;
+    assert_eq!(answer.unwrap().status(), 204);
 }

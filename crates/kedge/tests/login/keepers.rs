@@ -72,6 +72,9 @@ fn a_keepers_older_file_does_not_undo_one_that_was_published_by_hand() {
     .ok();
     fs::rename(cluster.path("keys.json"), cluster.path("source.json")).unwrap();
     write_keys(&cluster, &[&new_key()]);
+    let file = fs::File::open(cluster.path("keys.json")).unwrap();
+    file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(1))
+        .unwrap();
     run(&cluster, "keeper.toml", "publish ci keys.json").ok();
 
     let (mut command, log) = (kedge(cluster.path("keeper.toml")), cluster.path("log"));
@@ -80,4 +83,81 @@ fn a_keepers_older_file_does_not_undo_one_that_was_published_by_hand() {
     let has_said = |words| fs::read_to_string(&log).unwrap().contains(words);
     wait_until("a verdict", || has_said("Done") || has_said("copy is old"));
     run(&cluster, "ci.toml", "login").fails(7, "no listed key");
+}
+
+#[test]
+fn an_order_from_a_fast_clock_bars_no_keeper() {
+    let (cluster, _) = with_issuer(MAP);
+    admin(
+        &cluster,
+        "app issue other --instance keeper --out keeper.toml",
+    )
+    .ok();
+    let mut compile = Command::new("cc");
+    compile
+        .args("-shared -fPIC -xc -o clock.so -".split(' '))
+        .current_dir(cluster.path(""));
+    compile.feed(include_bytes!("../common/clock.c")).ok();
+    fs::write(cluster.path("later"), "").unwrap();
+    let terms = "--issuer https://ci --keys keys.json --claim repo --claim run";
+    let mut order = kedge(&cluster.manifest.admin);
+    order
+        .current_dir(cluster.path(""))
+        .env("LD_PRELOAD", "./clock.so");
+    order
+        .args(format!("ca add-issuer ci {terms} {MAP} {KEEPER}").split(' '))
+        .run()
+        .ok();
+    write_keys(&cluster, &[&new_key()]);
+    run(&cluster, "keeper.toml", "publish ci keys.json").ok();
+}
+
+#[test]
+fn a_keepers_older_file_brings_back_no_key_that_an_order_has_withdrawn() {
+    let (cluster, _) = with_issuer(&format!("{MAP} {KEEPER}"));
+    admin(
+        &cluster,
+        "app issue other --instance keeper --out keeper.toml",
+    )
+    .ok();
+    fs::rename(cluster.path("keys.json"), cluster.path("source.json")).unwrap();
+    write_keys(&cluster, &[&new_key()]);
+    trust(&cluster, &format!("{MAP} {KEEPER}"));
+
+    let (mut command, log) = (kedge(cluster.path("keeper.toml")), cluster.path("log"));
+    (command.args(["publish", "ci", "--follow"])).arg(cluster.path("source.json"));
+    let _keeper = Running::start(&mut command, &log);
+    let has_said = |words| fs::read_to_string(&log).unwrap().contains(words);
+    wait_until("a verdict", || has_said("Done") || has_said("copy is old"));
+    run(&cluster, "ci.toml", "login").fails(7, "no listed key");
+}
+
+#[test]
+fn a_publish_that_has_to_wait_reports_no_change_and_outlasts_an_earlier_one() {
+    let (cluster, _) = with_issuer(&format!("{MAP} {KEEPER}"));
+    admin(
+        &cluster,
+        "app issue other --instance keeper --out keeper.toml",
+    )
+    .ok();
+    let as_of_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    assert!(
+        run(&cluster, "keeper.toml", "publish ci keys.json")
+            .ok()
+            .starts_with("Nothing")
+    );
+
+    write_keys(&cluster, &[&new_key()]);
+    let profile = Profile::load(cluster.path("keeper.toml")).unwrap();
+    let held = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let keeper = Client::from_profile(&profile)
+            .unwrap()
+            .credential()
+            .await
+            .unwrap();
+        let (notary, ca) = (profile.notary().unwrap(), "ci".parse().unwrap());
+        let file = fs::read_to_string(cluster.path("keys.json")).unwrap();
+        (notary.publish_copy(&keeper, &ca, &file, kedge_client::Dates::as_of(as_of_ms))).await
+    });
+    assert_eq!(held.unwrap_err().code, Code::Invalid);
 }

@@ -4,8 +4,10 @@ use std::fmt;
 
 use kedge_core::{
     custody::{Duty, Limits},
+    format::Format,
     ids::{AppName, Hash, PublicKey},
-    policy::RoleName,
+    policy::{Access, RoleName},
+    view::View,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +42,24 @@ impl Certify {
         Duty::CertifyWithin(self.app.clone(), limits.into())
     }
 
+    pub fn uri(&self) -> String {
+        let access = Access::of(self.may_write, self.role.as_ref());
+        format!("kedge://{}/{}/{access}", self.app, self.instance)
+    }
+
+    /// The [URI](Self::uri) that a record of the admin log has certified, if any.
+    pub(super) fn uri_in(description: &str) -> Option<String> {
+        let (_, rest) = description
+            .strip_prefix("certify key ")?
+            .split_once(" as instance \"")?;
+        let (instance, rest) = rest.split_once("\" of app ")?;
+        let (app, rest) = rest.split_once(" (")?;
+        Some(format!(
+            "kedge://{app}/{instance}/{}",
+            rest.split_once(')')?.0
+        ))
+    }
+
     /// How the admin log names its client.
     fn words_for(app: &AppName, instance: &str) -> String {
         format!("as instance {instance:?} of app {app} ")
@@ -59,9 +79,14 @@ impl fmt::Display for Certify {
             "certify key {:.16} {}({}) until Unix time {}{}",
             Hash::of_bytes(&self.key),
             Self::words_for(&self.app, &self.instance),
-            kedge_core::policy::Access::of(self.may_write, self.role.as_ref()),
+            Access::of(self.may_write, self.role.as_ref()),
             self.from_s.saturating_add(self.lifetime_s),
             if self.is_renewable { ", renewable" } else { "" }
         )
     }
+}
+
+/// Whether clients may have certificates from a key that this cluster has never heard of.
+pub fn may_have_forgotten_certifiers(view: &View) -> bool {
+    view.policy.has_inherited_cas() || (view.era > 0 && view.format >= Format::V8)
 }

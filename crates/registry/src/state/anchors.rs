@@ -1,14 +1,16 @@
 //! A keeper's new roots or keys for a named CA, which need no admin.
 
+use std::{convert::Infallible, sync::Arc};
+
 use kedge_core::{
     format::Format,
     ids::Hash,
     login::Publication,
-    policy::{ClientCa, PolicyChange, check_anchors},
+    policy::{ClientCa, Heard, Issued, PolicyChange, check_anchors},
 };
 
 use super::{State, orders::require};
-use crate::admin::ActionRecord;
+use crate::admin::{ActionRecord, issued_in};
 
 impl State {
     pub(super) fn check_named(&self, ca: &ClientCa) -> Result<(), String> {
@@ -36,10 +38,28 @@ impl State {
         }
         // Its proposal is from before the raise.
         if self.view.format >= Format::V8 && ca.named.iter().any(|it| it.bond.is_none()) {
-            let bond = self.view.policy.next_bond(&ca);
+            let Ok(bond) = (self.view.policy).next_bond(&ca, || Ok::<_, Infallible>(self.issued()));
             ca.named.iter_mut().for_each(|it| it.bond = bond.clone());
         }
         PolicyChange::AddClientCa(ca)
+    }
+
+    fn issued(&self) -> Issued {
+        issued_in(self.actions.iter())
+    }
+
+    /// After the raise to format 8, which binds each keeper to all who could have certified it.
+    pub(super) fn settle_keepers(&mut self) {
+        let (policy, issued) = (self.view.policy.clone(), self.issued());
+        for listed in policy.client_cas.values() {
+            let pattern = listed.named.as_ref().and_then(|it| it.keeper.as_ref());
+            if let Some((pattern, mut bond)) = pattern.zip(policy.bond_of(listed))
+                // † Or its own certifier could not issue it again, and an earlier one's certificate would count.
+                && policy.settle(&mut bond, pattern, &issued)
+            {
+                self.set(PolicyChange::AddClientCa(listed.with_bond(bond)));
+            }
+        }
     }
 
     /// For the keys that `new` withdraws, and unless `only_lost`, for those that it has.
@@ -58,11 +78,17 @@ impl State {
             .collect()
     }
 
-    /// The CA as it would then be, unless the publication is not to be taken.
-    pub fn published(&self, publication: &Publication) -> Option<ClientCa> {
-        let Publication { keeper, ca, .. } = publication;
+    /// What the keeper has then said, and the CA if that changes, unless the publication is not to be taken.
+    pub fn published(&self, publication: &Publication) -> Option<(Heard, Option<ClientCa>)> {
+        let &Publication {
+            ref keeper,
+            ref ca,
+            ref anchors,
+            as_of_ms,
+            copy,
+        } = publication;
         let (policy, binds) = (&self.view.policy, self.view.format >= Format::V8);
-        let listed = policy.client_cas.get(ca)?;
+        let (listed, was_heard) = (policy.client_cas.get(ca)?, self.keepers_heard.get(ca));
         let mut ca = ClientCa::clone(listed);
         let named = ca.named.as_mut()?;
         // Replicas of release 0.5.0 apply the same log.
@@ -72,34 +98,35 @@ impl State {
         let is_due = (passes_at_format_5 || self.view.authorize(keeper, self.time_ms).is_ok())
             && named.is_kept_by(keeper)
             && (!binds || policy.check_keeper(listed, keeper).is_ok());
-        let has_other_keys = named.anchors != publication.anchors;
-        let dates_them = named.is_first_dated_by(publication.changed_ms);
+        let has_other_keys = named.anchors != *anchors;
         let is_news = match has_other_keys {
-            true => named.is_older_than(publication.as_of_ms, publication.changed_ms),
-            false => binds && (named.awaits_keeper() || dates_them),
+            true => named.is_older_than(as_of_ms, copy, was_heard),
+            false => binds,
         };
+        let changes = has_other_keys || named.awaits_keeper();
         named.bond = binds.then(|| policy.bond_of(listed)).flatten();
-        if let Some(bond) = &mut named.bond {
-            bond.settle_on(keeper.chain.forwarded_certifier.as_slice());
-        }
-        if has_other_keys {
-            (named.anchors, named.as_of_ms) = (publication.anchors.clone(), publication.as_of_ms);
-        }
-        if has_other_keys || dates_them {
-            (named.bond.iter_mut()).for_each(|it| it.changed_ms = publication.changed_ms);
-        }
+        (named.bond.iter_mut()).for_each(|it| it.fill(keeper.chain.forwarded_certifier));
+        let heard = named.take(anchors, as_of_ms, copy, was_heard);
         let is_fit = check_anchors(&named.anchors).is_ok();
         let revives_none = |ca: &ClientCa| {
             self.view.format < Format::V6
                 || crate::overlap::check_revives_none(&self.view.policy, ca).is_ok()
         };
-        (is_due && is_news && is_fit)
-            .then_some(ca)
-            .filter(revives_none)
+        let is_taken = is_due && is_news && (!has_other_keys || (is_fit && revives_none(&ca)));
+        let is_repeat = !changes && was_heard == Some(&heard);
+        (is_taken && !is_repeat).then(|| (heard, changes.then_some(ca)))
     }
 
     pub(super) fn publish(&mut self, publication: &Publication) {
-        let Some(ca) = self.published(publication) else {
+        let Some((heard, ca)) = self.published(publication) else {
+            return;
+        };
+        if self.view.format >= Format::V8 {
+            let all = Arc::make_mut(&mut self.keepers_heard);
+            all.retain(|it, _| self.view.policy.client_cas.contains_key(it));
+            all.insert(publication.ca, heard);
+        }
+        let Some(ca) = ca else {
             return;
         };
         let uri = publication.keeper.uri();

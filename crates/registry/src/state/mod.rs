@@ -158,6 +158,9 @@ pub(crate) struct State {
     /// Empty unless a recovery is under way.
     #[serde(with = "kedge_core::format::since_8")]
     pub minutes: testimony::Minutes,
+    /// By the hash of the CA that each keeps.
+    #[serde(with = "kedge_core::format::since_8")]
+    pub keepers_heard: Arc<BTreeMap<Hash, kedge_core::policy::Heard>>,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -280,6 +283,7 @@ impl State {
             blank: false,
             broken: false,
             cut_off: 0,
+            keepers_heard: Arc::default(),
             judged: 0,
             volumes: Volumes::default(),
             said_meanwhile: Vec::new(),

@@ -115,7 +115,7 @@ fn the_witnesses_learn_of_a_publication_whenever_the_last_write_comes() {
             keeper: keeper.clone(),
             anchors: one_key(round),
             as_of_ms: version,
-            changed_ms: 0,
+            copy: Default::default(),
         };
         (world.version, world.written) = (Some(version), version);
         world.run(10 * version);

@@ -1,15 +1,22 @@
 //! Whose files the log takes for a CA's keys.
 
 use kedge_core::{
+    crypto::SigningKey,
     custody::{CustodyChange, Duty},
     format::Format,
     ids::PublicKey,
     login::Publication,
-    policy::{Anchors, ClientCa, ClientId, ClientUri, Named},
+    policy::{Anchors, ClientCa, ClientId, ClientUri, CopyDates, Named},
 };
-use kedge_registry::admin::{Action, Answer, Call, Revocation};
+use kedge_registry::admin::{Action, Answer, Call, Certify, Revocation};
 
-use crate::{mappings::list, orders::create, world::World};
+use crate::{
+    branches::{go_back, snapshot},
+    mappings::list,
+    orders::create,
+    recovery::await_done,
+    world::World,
+};
 
 const KEEPER: &str = "kedge://ops/keeper/read";
 
@@ -18,11 +25,15 @@ fn keys(key: u8) -> Anchors {
 }
 
 fn name_keeper(world: &mut World, key: u8, as_of_ms: u64) {
+    name_keepers(world, KEEPER, key, as_of_ms);
+}
+
+fn name_keepers(world: &mut World, pattern: &str, key: u8, as_of_ms: u64) {
     let named = Named {
         name: "prod".parse().unwrap(),
         anchors: keys(key),
         as_of_ms,
-        keeper: Some(KEEPER.into()),
+        keeper: Some(pattern.into()),
         tokens: None,
         twins: Default::default(),
         presumed_twins: Default::default(),
@@ -33,48 +44,95 @@ fn name_keeper(world: &mut World, key: u8, as_of_ms: u64) {
     world.must(Action::AddClientCa(ClientCa::named(named, mappings)));
 }
 
+fn key_of(number: u8) -> SigningKey {
+    SigningKey::from_seed(&kedge_testkit::keys::seed("certifier", number.into()))
+}
+
 fn certifier(world: &mut World, number: u8) -> Option<PublicKey> {
-    let seed = kedge_testkit::keys::seed("certifier", number.into());
-    let key = kedge_core::crypto::SigningKey::from_seed(&seed).public();
-    let duty = Duty::Certify("ops".parse().unwrap());
+    let (key, duty) = (
+        key_of(number).public(),
+        Duty::Certify("ops".parse().unwrap()),
+    );
     world.must(Action::Custody(CustodyChange::Grant(key, [duty].into())));
     Some(key)
 }
 
-/// Whether the CA then has that key.
+fn certify(world: &mut World, number: u8, instance: &str, may_write: bool) {
+    let order = world.draft(Action::Certify(Certify {
+        app: "ops".parse().unwrap(),
+        instance: instance.into(),
+        may_write,
+        role: None,
+        from_s: world.unix_ms(),
+        lifetime_s: 1,
+        is_renewable: true,
+        certifier: key_of(number).public(),
+        key: Vec::new(),
+    }));
+    let order = world.keys.sign(order, &[key_of(number)]);
+    assert!(matches!(world.submit(&order, 5), Answer::MayCertify(..)));
+}
+
+/// Whether the CA then has that key. The copy is the present one, and had changed at the second date.
 fn publish(world: &mut World, by: Option<PublicKey>, key: u8, dates: (u64, u64)) -> bool {
+    publish_as(world, (KEEPER, by), key, [dates.0, dates.0, dates.1])
+}
+
+/// The dates are when it was read, when it was current, and when it had changed.
+fn publish_as(
+    world: &mut World,
+    (uri, by): (&str, Option<PublicKey>),
+    key: u8,
+    [as_of_ms, current_ms, changed_ms]: [u64; 3],
+) -> bool {
     let policy = world.view().policy.clone();
-    let uri = ClientUri::parse(KEEPER).unwrap();
+    let uri = ClientUri::parse(uri).unwrap();
     let mut keeper = policy.callers_with(uri).next().unwrap();
     keeper.chain.forwarded_certifier = by;
     let publication = Publication {
         keeper,
         ca: policy.listings().next().unwrap().0,
         anchors: keys(key),
-        as_of_ms: dates.0,
-        changed_ms: dates.1,
+        as_of_ms,
+        copy: CopyDates {
+            current_ms,
+            changed_ms,
+        },
     };
     world.process(0).unwrap().publish(publication.into());
     world.run(3000);
     (world.view().policy.listings()).any(|it| it.1.anchors == keys(key))
 }
 
+/// As a keeper that follows a file, or a cache, which has been as it is since the second date.
+fn follow(world: &mut World, key: u8, (read_ms, since_ms): (u64, u64)) -> bool {
+    publish_as(world, (KEEPER, None), key, [read_ms, since_ms, since_ms])
+}
+
+fn with_ops(format: Format) -> World {
+    let mut world = World::at_format(3, format).with_members(3);
+    world.must(create(&["ops"]));
+    world
+}
+
 #[test]
 fn a_keeper_stays_with_its_certifier_also_if_it_was_named_before_the_raise() {
     for format in [Format::V7, Format::NEWEST] {
-        let mut world = World::at_format(3, format).with_members(3);
-        world.must(create(&["ops"]));
+        let mut world = with_ops(format);
         let [job, other] = [1, 2].map(|it| certifier(&mut world, it));
+        certify(&mut world, 2, "keeper", false);
+        certify(&mut world, 1, "keeper", false);
+        certify(&mut world, 2, "keeper", true);
         name_keeper(&mut world, 0, 0);
         if format < Format::NEWEST {
             assert!(world.view().policy.listings().all(|it| it.1.bond.is_none()));
             world.must(Action::RaiseFormat(Format::NEWEST));
         }
         let later = certifier(&mut world, 3);
+        // The keeper has not been heard.
         assert!(!publish(&mut world, later, 1, (1, 0)));
-        // It has no news, but shows who has certified it.
-        assert!(publish(&mut world, job, 0, (2, 0)));
         assert!(!publish(&mut world, other, 2, (3, 0)));
+        certify(&mut world, 1, "keeper", false);
         assert!(publish(&mut world, job, 3, (4, 0)));
         let Answer::Actions(log) = world.call(Call::Actions) else {
             panic!("no log");
@@ -82,6 +140,59 @@ fn a_keeper_stays_with_its_certifier_also_if_it_was_named_before_the_raise() {
         let last = &log.last().unwrap().description;
         assert!(last.starts_with("keeper") && !last.contains("a-long-pattern"));
     }
+}
+
+#[test]
+fn a_keeper_that_nobody_has_certified_stays_with_the_first_that_is_heard() {
+    let mut world = with_ops(Format::NEWEST);
+    let [job, other] = [1, 2].map(|it| certifier(&mut world, it));
+    name_keeper(&mut world, 0, 0);
+    let later = certifier(&mut world, 3);
+    assert!(!publish(&mut world, later, 1, (1, 0)));
+    // It has no news, but shows who has certified it.
+    assert!(publish(&mut world, job, 0, (2, 0)));
+    assert!(!publish(&mut world, other, 2, (3, 0)));
+    assert!(publish(&mut world, job, 3, (4, 0)));
+}
+
+#[test]
+fn where_the_log_does_not_say_only_certificates_from_before_the_raise_count() {
+    let mut world = with_ops(Format::V7);
+    let [job, rival] = [1, 2].map(|it| certifier(&mut world, it));
+    name_keeper(&mut world, 0, 0);
+    world.must(Action::RaiseFormat(Format::NEWEST));
+    certify(&mut world, 2, "keeper", false);
+    certify(&mut world, 1, "another", false);
+    assert!(!publish(&mut world, rival, 1, (1, 0)));
+    name_keeper(&mut world, 0, 0);
+    assert!(!publish(&mut world, rival, 1, (2, 0)));
+    assert!(publish(&mut world, job, 2, (3, 0)));
+}
+
+#[test]
+fn each_keeper_under_one_pattern_keeps_its_certifier_through_the_raise() {
+    let mut world = with_ops(Format::V7);
+    let [east, west] = [1, 2].map(|it| certifier(&mut world, it));
+    let issue = |world: &mut World| {
+        certify(world, 1, "east", false);
+        certify(world, 2, "west", false);
+    };
+    issue(&mut world);
+    name_keepers(&mut world, "kedge://ops/*/read", 0, 0);
+    world.must(Action::RaiseFormat(Format::NEWEST));
+    issue(&mut world);
+    assert!(publish_as(
+        &mut world,
+        ("kedge://ops/east/read", east),
+        1,
+        [1, 1, 0]
+    ));
+    assert!(publish_as(
+        &mut world,
+        ("kedge://ops/west/read", west),
+        2,
+        [2, 2, 0]
+    ));
 }
 
 #[test]
@@ -122,5 +233,74 @@ fn no_older_set_replaces_the_admins_keys_once_a_keeper_has_confirmed_them() {
     let epoch = world.view().epoch;
     assert!(publish(&mut world, None, 2, (102, 40)));
     assert_eq!(world.view().epoch, epoch);
-    assert!(publish(&mut world, None, 3, (103, 30)));
+    assert!(!publish(&mut world, None, 3, (103, 30)));
+    assert!(publish(&mut world, None, 3, (104, 40)));
+}
+
+#[test]
+fn a_held_publication_does_not_undo_a_later_one_that_changed_nothing() {
+    let mut world = with_ops(Format::NEWEST);
+    name_keeper(&mut world, 0, 0);
+    let epoch = world.view().epoch;
+    assert!(publish(&mut world, None, 0, (20, 0)) && follow(&mut world, 0, (30, 5)));
+    assert!(!publish(&mut world, None, 1, (25, 0)));
+    assert_eq!(world.view().epoch, epoch);
+    assert!(publish(&mut world, None, 1, (31, 0)));
+}
+
+#[test]
+fn what_the_admins_withdraw_comes_back_only_by_a_copy_that_was_current_afterwards() {
+    let mut world = with_ops(Format::NEWEST);
+    name_keeper(&mut world, 0, 50);
+    assert!(follow(&mut world, 1, (60, 10)));
+    name_keeper(&mut world, 2, 100);
+    assert!(!follow(&mut world, 1, (110, 10)));
+    // A source whose clock is slow, and that has just been asked.
+    assert!(publish(&mut world, None, 3, (120, 11)));
+}
+
+#[test]
+fn a_keepers_unchanged_copy_mends_an_order_with_keys_that_were_listed_before() {
+    let mut world = with_ops(Format::NEWEST);
+    name_keeper(&mut world, 0, 0);
+    assert!((1..=40).all(|it| follow(&mut world, it, (it.into(), it.into()))));
+    for (old, at_ms) in [(0, 100), (39, 200)] {
+        name_keeper(&mut world, old, at_ms);
+        assert!(!follow(&mut world, 38, (at_ms + 1, 38)));
+        assert!(follow(&mut world, 40, (at_ms + 2, 40)));
+    }
+}
+
+#[test]
+fn a_file_by_hand_stays_until_the_source_changes_whatever_that_ones_clock() {
+    let mut world = with_ops(Format::NEWEST);
+    name_keeper(&mut world, 0, 0);
+    assert!(publish(&mut world, None, 0, (100, 10)));
+    assert!(publish(&mut world, None, 1, (110, 0)));
+    assert!(!publish(&mut world, None, 0, (120, 10)));
+    assert!(publish(&mut world, None, 2, (130, 20)));
+}
+
+#[test]
+fn a_keeper_that_the_log_lacks_is_bound_to_those_of_the_raise() {
+    let mut world = with_ops(Format::V7);
+    name_keeper(&mut world, 0, 0);
+    world.must(Action::RaiseFormat(Format::NEWEST));
+    let later = certifier(&mut world, 1);
+    assert!(!publish(&mut world, later, 1, (1, 0)));
+}
+
+#[test]
+fn a_certifier_that_a_recovery_has_forgotten_is_no_keeper_and_can_be_removed() {
+    let mut world = World::serving(3);
+    world.must(create(&["ops"]));
+    name_keeper(&mut world, 0, 0);
+    let (old, key) = (snapshot(&world), key_of(1).public());
+    world.must_refuse(Action::Custody(CustodyChange::Disown(key)), "no duty");
+    go_back(&mut world, &old, 0..3);
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    assert!(!publish(&mut world, Some(key), 1, (1, 0)));
+    world.must(Action::Custody(CustodyChange::Disown(key)));
+    assert!(world.view().policy.custody.has_ended_all(&key));
 }

@@ -150,7 +150,7 @@ fn a_keepers_file_counts_only_while_it_is_the_newest_and_the_keeper_is_not_revok
             ca,
             anchors,
             as_of_ms,
-            changed_ms: 0,
+            copy: Default::default(),
         }));
         world.run(500);
         world.view().policy.client_cas[&ca]
@@ -286,7 +286,7 @@ fn the_log_bars_a_keeper_under_its_issuers_other_name() {
             ca,
             anchors,
             as_of_ms,
-            changed_ms: 0,
+            copy: Default::default(),
         }));
         world.run(500);
         assert!(!world.view().policy.listings().any(|it| it.1.as_of_ms == 1));
@@ -334,7 +334,7 @@ fn a_proposal_brings_back_no_key_that_was_listed_and_withdrawn_while_it_waited()
                     keeper,
                     anchors: one_key(to),
                     as_of_ms,
-                    changed_ms: 0,
+                    copy: Default::default(),
                 };
                 world.process(0).unwrap().publish(file.into());
             } else {

@@ -1,10 +1,12 @@
 //! What the registry knew after a petition had arrived, and how to judge while its time is in doubt.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
     clock::{Span, in_doubt},
     error::{Code, Error},
+    ids::Hash,
+    policy::Heard,
     view::View,
 };
 
@@ -15,6 +17,7 @@ pub struct Facts<'a> {
     /// Unless `time_ms` is current.
     pub now: Option<Span>,
     pub awaits_witnesses: bool,
+    pub keepers_heard: &'a BTreeMap<Hash, Heard>,
 }
 
 impl Facts<'_> {

@@ -4,7 +4,7 @@ use kedge_core::{
     error::{Code, Error},
     format::Format,
     login::Publication,
-    policy::{CaName, Caller, ClientCa, Named},
+    policy::{CaName, Caller, ClientCa, CopyDates, Named},
 };
 use kedge_registry::overlap;
 
@@ -14,7 +14,7 @@ use super::{Facts, anchors};
 const MAX_LEAD_MS: u64 = 300_000;
 
 pub(super) enum Finding {
-    /// With a publication if the log has yet to learn who certified the keeper, or the keys' date.
+    /// With a publication if the log has yet to learn who certified the keeper, or that it has said so.
     Listed(Option<Box<Publication>>),
     New(Box<Publication>),
 }
@@ -24,7 +24,7 @@ pub(super) fn judge(
     mut keeper: Caller,
     name: &CaName,
     file: &str,
-    (as_of_ms, changed_ms): (u64, u64),
+    (as_of_ms, copy, is_repeat): (u64, Option<CopyDates>, bool),
     facts: Facts<'_>,
 ) -> Result<Finding, Error> {
     let Facts { view, time_ms, .. } = facts;
@@ -43,20 +43,22 @@ pub(super) fn judge(
     let (anchors, binds) = (anchors.anchors, view.format >= Format::V8);
     keeper.chain.forward(view.format);
     let is_ahead = as_of_ms > time_ms + MAX_LEAD_MS;
-    let changed_ms = if binds && !is_ahead {
-        changed_ms.min(as_of_ms)
-    } else {
-        0
+    let dates = CopyDates {
+        current_ms: copy.map_or(as_of_ms, |it| it.current_ms.min(as_of_ms)),
+        changed_ms: copy.map_or(0, |it| it.changed_ms.min(as_of_ms)),
     };
+    let copy = if binds { dates } else { CopyDates::default() };
+    let heard = named.still(facts.keepers_heard.get(&ca));
     let publication = Publication {
         keeper,
         ca,
         anchors: anchors.clone(),
         as_of_ms,
-        changed_ms,
+        copy,
     };
     if anchors == named.anchors {
-        let is_news = binds && (named.awaits_keeper() || named.is_first_dated_by(changed_ms));
+        let is_noted = heard.is_some_and(|it| is_repeat || it.as_of_ms >= as_of_ms);
+        let is_news = binds && !is_ahead && (named.awaits_keeper() || !is_noted);
         return Ok(Finding::Listed(is_news.then(|| publication.into())));
     }
     if is_ahead {
@@ -64,9 +66,9 @@ pub(super) fn judge(
             "this machine's clock is wrong, or the cluster's time",
         ));
     }
-    if !named.is_older_than(as_of_ms, changed_ms) {
+    if !named.is_older_than(as_of_ms, copy, heard) {
         return Err(invalid(
-            "a later file has been taken: this copy is old, or a clock is wrong. If it is right, `touch` it at its source",
+            "later keys have been listed: this copy is old, or a clock is wrong. If it is right, `touch` it at its source",
         ));
     }
     let mut published = ClientCa::clone(listed);

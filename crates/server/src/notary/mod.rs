@@ -187,11 +187,12 @@ impl Notary {
                         ca,
                         file,
                         as_of_ms,
-                        changed_ms,
+                        copy,
+                        is_repeat,
                     } => {
-                        let dates = (as_of_ms, changed_ms);
+                        let dates = (as_of_ms, copy, is_repeat);
                         let finding = keepers::judge(caller, &ca, &file, dates, facts)?;
-                        let (verdict, outcome) = rule_on_keys(finding, facts);
+                        let (verdict, outcome) = rule_on_keys(finding, copy.is_some(), facts);
                         return Ok((verdict, outcome, None));
                     }
                 }
@@ -303,11 +304,13 @@ fn renewal(caller: &Caller, certificate: &[u8], view: &View) -> Result<Online, E
     })
 }
 
-fn rule_on_keys(finding: Finding, facts: Facts<'_>) -> (Verdict, Outcome) {
+fn rule_on_keys(finding: Finding, can_await: bool, facts: Facts<'_>) -> (Verdict, Outcome) {
     let (verdict, publication) = match finding {
         // † Until they know of it, a rollback could bring back a key that it has withdrawn.
         Finding::Listed(publication) => match facts.awaits_witnesses {
+            true if can_await => (Verdict::Awaited, publication),
             true => (Verdict::Taken, publication),
+            false if can_await && publication.is_some() => (Verdict::Awaited, publication),
             false => (Verdict::Listed, publication),
         },
         Finding::New(publication) => (Verdict::Taken, Some(publication)),

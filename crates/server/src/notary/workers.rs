@@ -71,6 +71,7 @@ impl Workers {
                             time_ms: hearing.time_ms,
                             now: hearing.now,
                             awaits_witnesses: hearing.awaits_witnesses,
+                            keepers_heard: &hearing.keepers_heard,
                         };
                         let (ruling, outcome) = notary.rule(&hearing.petition, facts);
                         match outcome {

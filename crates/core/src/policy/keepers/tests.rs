@@ -4,7 +4,7 @@ use super::*;
 use crate::{
     custody::{CustodyChange, Limits},
     format::Format,
-    policy::{ClientUri, Moment, PolicyChange, Standing, Subject, UriMapping},
+    policy::{ClientUri, CopyDates, Moment, Named, PolicyChange, Standing, Subject, UriMapping},
     trust::TrustRoot,
 };
 
@@ -38,19 +38,28 @@ struct Scene {
     policy: Policy,
     /// As from format 8.
     binds: bool,
+    /// Who has certified [`OWN_KEEPER`], in order.
+    log: Vec<u8>,
 }
 
 fn scenes() -> [Scene; 2] {
+    let mut policy = Policy::first(&TrustRoot::empty(Format::NEWEST));
+    policy.admins.keys = vec![PublicKey([0; 32])];
     [false, true].map(|binds| Scene {
-        policy: Policy::first(&TrustRoot::empty(Format::NEWEST)),
+        policy: policy.clone(),
         binds,
+        log: Vec::new(),
     })
 }
 
 impl Scene {
     fn add(&mut self, mut ca: ClientCa) {
-        let bond = self.policy.next_bond(&ca).filter(|_| self.binds);
-        ca.named.as_mut().unwrap().bond = bond;
+        let record = |key: &u8| (OWN_KEEPER.into(), vec![PublicKey([*key; 32])]);
+        let (newest, is_all) = (self.log.iter().rev().map(record).collect(), true);
+        let bond = self
+            .policy
+            .next_bond(&ca, || Ok::<_, ()>(Issued { newest, is_all }));
+        ca.named.as_mut().unwrap().bond = bond.unwrap().filter(|_| self.binds);
         self.policy.apply(PolicyChange::AddClientCa(ca));
     }
 
@@ -75,6 +84,22 @@ impl Scene {
 
     fn change(&mut self, change: CustodyChange) {
         self.policy.apply(PolicyChange::Custody(change));
+    }
+
+    fn certify(&mut self, key: u8) {
+        self.log.push(key);
+        for ca in self
+            .policy
+            .after_certifying(OWN_KEEPER, PublicKey([key; 32]))
+        {
+            self.policy.apply(PolicyChange::AddClientCa(ca));
+        }
+    }
+
+    fn dismiss_keeping_clients(&mut self, key: u8) {
+        let (key, app) = (PublicKey([key; 32]), "platform".parse().ok());
+        self.change(CustodyChange::Grace(key, app, u64::MAX));
+        self.change(CustodyChange::Dismiss(key));
     }
 
     fn grant(&mut self, key: u8, duty: Duty) {
@@ -146,23 +171,76 @@ fn no_other_certifier_of_its_app_can_make_a_keeper() {
         if !scene.binds {
             continue;
         }
-        let mut heard = ClientCa::clone(scene.find("prod").1);
-        let bond = heard.named.as_mut().unwrap().bond.as_mut().unwrap();
-        bond.settle_on(&[PublicKey([job; 32])]);
-        bond.settle_on(&[PublicKey([admin; 32])]);
-        scene.policy.apply(PolicyChange::AddClientCa(heard));
+        [visitor, later, job, admin]
+            .into_iter()
+            .for_each(|it| scene.certify(it));
         scene.add(prod());
         assert_eq!(keepers(&scene), [true, true, false, false, false]);
 
         // Their certificates last a while longer.
-        for key in [job, visitor].map(|it| PublicKey([it; 32])) {
-            scene.change(CustodyChange::Grace(key, Some(app()), u64::MAX));
-            scene.change(CustodyChange::Dismiss(key));
-        }
+        [job, visitor]
+            .into_iter()
+            .for_each(|it| scene.dismiss_keeping_clients(it));
         assert_eq!(keepers(&scene), [true, true, false, false, false]);
+        [later, job].into_iter().for_each(|it| scene.certify(it));
         scene.add(prod());
-        assert_eq!(keepers(&scene), [true, false, true, false, true]);
+        assert_eq!(keepers(&scene), [true, true, false, false, false]);
+        [other, later, visitor]
+            .into_iter()
+            .for_each(|it| scene.certify(it));
+        scene.add(prod());
+        assert_eq!(keepers(&scene), [true, false, false, false, true]);
     }
+}
+
+#[test]
+fn a_restore_makes_no_keeper_of_a_visitor_or_of_a_key_that_it_does_not_know() {
+    let (old_admin, job, visitor, unknown) = (0, 1, 2, 3);
+    let ([mut old, _], [_, mut new]) = (scenes(), scenes());
+    let app = || "platform".parse::<AppName>().unwrap();
+    let limits = Limits {
+        role: None,
+        until_s: Some(u32::MAX),
+    };
+    old.grant(job, Duty::Certify(app()));
+    old.grant(visitor, Duty::CertifyWithin(app(), limits.into()));
+    new.policy.admins.keys.clear();
+    let custody = new.policy.custody.edit();
+    custody.inherit(&old.policy.custody);
+    custody.uphold_admins(&old.policy.admins.keys, &[]);
+    new.add(ca("prod", ("x://corp/{app}", ""), Some(OWN_KEEPER)));
+    let keepers = [old_admin, job, visitor, unknown].map(|it| new.keeps_by_key(it));
+    assert_eq!(keepers, [true, true, false, false]);
+}
+
+#[test]
+fn a_restore_takes_the_date_of_a_withdrawal_with_it() {
+    let keys = |keys: &[u8]| {
+        keys.iter()
+            .map(|it| (crate::policy::ClientId([*it; 8]), vec![]))
+            .collect()
+    };
+    let dated = |ms| CopyDates {
+        current_ms: ms,
+        changed_ms: ms,
+    };
+    let [mut own, later] = [(&[1, 2][..], 10), (&[2], 20)].map(|(listed, ms)| {
+        let [_, mut scene] = scenes();
+        scene.add(ca("prod", ("x://corp/{app}", ""), Some(KEEPER)));
+        let mut prod = ClientCa::clone(scene.find("prod").1);
+        prod.named
+            .as_mut()
+            .unwrap()
+            .take(&keys(listed), ms, dated(ms), None);
+        scene.policy.apply(PolicyChange::AddClientCa(prod));
+        scene
+    });
+    own.policy.cut_off_as(&later.policy, Moment::default());
+    let named = own.find("prod").1.named.as_ref().unwrap();
+    assert_eq!(
+        [10, 20].map(|ms| named.is_older_than(30, dated(ms), None)),
+        [false, true]
+    );
 }
 
 #[test]

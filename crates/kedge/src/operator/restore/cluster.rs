@@ -256,6 +256,13 @@ fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8], time_ms: u64) {
     policy.custody.edit().inherit(&old.custody);
     (policy.custody.edit()).uphold_admins(&old.admins.keys, &policy.admins.keys);
     policy.custody.edit().end_undated_graces(time_ms);
+    let unbound = policy.clone();
+    for ca in (policy.client_cas.values_mut()).chain(policy.revoked_cas.values_mut()) {
+        // A backup from before format 8 has no bonds, and no raise will follow.
+        if let Some(bond) = unbound.bond_of(ca) {
+            *ca = Arc::new(ca.with_bond(bond));
+        }
+    }
     // Those that were allowed need the new admins' signatures, and a revocation stays.
     (policy.releases).retain(|_, state| *state == kedge_core::policy::ReleaseState::Revoked);
     view.policy = Arc::new(policy);

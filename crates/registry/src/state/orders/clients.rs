@@ -240,7 +240,16 @@ impl Planner<'_> {
             "its certifier must sign it",
         )?;
         require(!self.app(app)?.revoked, format!("app {app} is revoked"))?;
-        Ok(Vec::new())
+        if self.view.format < Format::V8 {
+            return Ok(Vec::new());
+        }
+        let listings = policy
+            .after_certifying(&order.uri(), *certifier)
+            .into_iter();
+        Ok(listings
+            .map(PolicyChange::AddClientCa)
+            .map(Step::Set)
+            .collect())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kedge_core::{ids::Hash, policy::PolicyChange, view::Change};
+use kedge_core::{format::Format, ids::Hash, policy::PolicyChange, view::Change};
 
 use super::{
     descriptions,
@@ -83,7 +83,13 @@ impl State {
             }
             Step::Say(change) => self.say(change),
             Step::RotateKeys => self.change(Change::RotateKeys),
-            Step::Raise(format) => self.raise(format),
+            Step::Raise(format) => {
+                let binds = self.view.format < Format::V8 && format >= Format::V8;
+                self.raise(format);
+                if binds {
+                    self.settle_keepers();
+                }
+            }
             Step::GuardDisks => self.guard_disks(),
             Step::EvictRevoked => self.evict_revoked(),
             Step::SetMinimum(count) => {

@@ -41,7 +41,7 @@ impl Planner<'_> {
                 if self.policy.custody.dismissed.contains(key)
                     && !self.policy.custody.can_dismiss(key) => {}
             CustodyChange::Disown(key)
-                if self.policy.has_inherited_cas()
+                if crate::admin::may_have_forgotten_certifiers(self.view)
                     && !self.policy.custody.can_dismiss(key)
                     && self.policy.custody.dismissed.len() < MAX_DISMISSED => {}
             CustodyChange::Dismiss(key) | CustodyChange::Disown(key) => {
