@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Policy, UriScheme};
+use super::{Policy, Subject, UriScheme};
 use crate::custody::{Custody, CustodyChange, ENDED};
 
 impl Policy {
@@ -28,6 +28,15 @@ impl Policy {
     pub fn has_inherited_cas(&self) -> bool {
         let all = self.client_cas.values().chain(self.revoked_cas.values());
         all.filter(|it| it.uris == UriScheme::Native).count() > 1 + self.custody.roots.later.len()
+    }
+
+    /// † Only a listing keeps a revoked intermediate's clients from its root. This follows the merge of the standings.
+    pub fn list_revoked_cas(&mut self, other: &Self) {
+        for (hash, ca) in &other.revoked_cas {
+            if self.is_revoked(&Subject::ClientCa(*hash)) {
+                self.revoked_cas.entry(*hash).or_insert_with(|| ca.clone());
+            }
+        }
     }
 
     /// Ends the certificates that `other` has ended by an order that this policy has not seen.
@@ -56,6 +65,13 @@ impl Policy {
                     own.apply(CustodyChange::Grace(*key, Some(app.clone()), ENDED));
                     own.apply(CustodyChange::Dismiss(*key));
                 }
+            }
+        }
+        for (key, ends) in &other.graces {
+            // † A key that was dismissed before has the same ends after each time, so only the date tells.
+            let is_news = other.dismissed_ms.get(key) > self.custody.dismissed_ms.get(key);
+            if is_news && !(self.admins.keys.contains(key) && ends.contains_key(&None)) {
+                self.custody.edit().take_dismissal(other, *key);
             }
         }
         // They may have been turned on again there, which brings back none that had ended.

@@ -112,12 +112,9 @@ impl Node {
             && self.cx.view.branches.on_probation(stamp.stored).is_none()
             && head.height >= stamp.head.height;
         let it = &mut self.progress;
-        let is_due = match it.is_lacking {
-            // † A start on the wrong folder must leave the note as it is.
-            true => new >= it.noted || has_gone_on,
-            false => (new.version, new.epoch) != (it.noted.version, it.noted.epoch),
-        };
-        if is_due {
+        let differs = (new.version, new.epoch) != (it.noted.version, it.noted.epoch);
+        // † A start on the wrong folder must not lower the note, nor may a tail that a roll call has set aside.
+        if (differs || it.is_lacking) && (new >= it.noted || has_gone_on) {
             (it.noted, it.is_news, it.is_lacking) = (new, true, false);
         }
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use kedge_core::{
     branches::are_near,
+    format::Format,
     foundings::sets,
     ids::PublicKey,
     policy::{Policy, PolicyChange, Subject},
@@ -47,6 +48,9 @@ pub(crate) fn keep_foreign_revocations(view: &mut View, other: &View) {
     theirs.apps = own.apps.clone();
     theirs.custody.edit().roots.clone_from(&own.custody.roots);
     view.keep_revocations(&other);
+    if view.format >= Format::V8 {
+        Arc::make_mut(&mut view.policy).list_revoked_cas(&other.policy);
+    }
 }
 
 impl State {
@@ -156,4 +160,53 @@ pub(super) fn revokes_release(change: &PolicyChange) -> bool {
 fn revokes(change: &PolicyChange) -> bool {
     matches!(change, PolicyChange::Standing(_, it) if it.revoked)
         || matches!(change, PolicyChange::Clients(.., Some(_), _))
+}
+
+#[test]
+fn another_historys_endings_are_kept_whatever_this_one_knows_of_their_subjects() {
+    use kedge_core::{
+        custody::{CustodyChange::*, Duty},
+        ids::Hash,
+        policy::{ClientCa, Standing, UriScheme},
+        trust::TrustRoot,
+    };
+    let (key, pay) = (
+        PublicKey([1; 32]),
+        "pay".parse::<kedge_core::ids::AppName>().unwrap(),
+    );
+    let with = |view: &View, changes: Vec<PolicyChange>| {
+        let mut view = view.clone();
+        (changes.into_iter()).for_each(|it| view.apply(Change::Policy(it)));
+        view
+    };
+    let custody = |changes: Vec<_>| Vec::from_iter(changes.into_iter().map(PolicyChange::Custody));
+    let mut first = View::first(&TrustRoot::empty(Format::NEWEST));
+    (Arc::make_mut(&mut first.policy).admins.keys).push(PublicKey([2; 32]));
+
+    for duty in [Duty::Certify(pay.clone()), Duty::Backup] {
+        let grant = || Grant(key, [duty.clone()].into());
+        let again = vec![grant(), Disown(key), DateDismissal(key, 1), grant()];
+        let own = with(&first, custody(again));
+        let graceful = vec![Grace(key, Some(pay.clone()), 9), Dismiss(key)];
+        for mut removal in [vec![Disown(key)], graceful] {
+            removal.push(DateDismissal(key, 2));
+            let (other, mut merged) = (with(&own, custody(removal)), own.clone());
+            keep_foreign_revocations(&mut merged, &other);
+            let kept = &merged.policy.custody;
+            assert!(kept.delegates.is_empty() && kept.has_ended(&key, &pay, 10));
+            // What has been granted since stays.
+            let mut later = with(&merged, custody(vec![grant()]));
+            keep_foreign_revocations(&mut later, &other);
+            assert!(later.policy.custody.has(&key, &duty));
+        }
+    }
+
+    let (at, hash) = (Default::default(), Hash::of_bytes(b"stolen"));
+    let stolen = vec![
+        PolicyChange::AddClientCa(ClientCa::new(b"stolen".into(), UriScheme::Native)),
+        PolicyChange::Standing(Subject::ClientCa(hash), Standing { at, revoked: true }),
+    ];
+    let other = with(&first, stolen);
+    keep_foreign_revocations(&mut first, &other);
+    assert!(first.policy.revoked_cas.contains_key(&hash));
 }

@@ -21,21 +21,32 @@ impl Custody {
             if age == Age::Unknown && date.is_none() && !has_later_word(theirs, &own) {
                 continue;
             }
-            self.dismissed_ms.extend(date.map(|it| (key, *it)));
-            let apps = BTreeSet::from_iter(self.certified_by(&key).chain(other.certified_by(&key)));
-            let ends = self.earlier_ends(other, &key, &apps);
-            let standing = apps.into_iter().filter(|app| self.stands_by(&key, app));
-            // † A restored cluster has no delegates, and stands by its certifiers all the same.
-            let (kept, lost): (Vec<_>, Vec<_>) =
-                (standing.cloned()).partition(|app| other.stands_by(&key, app));
-            if ends != own || !lost.is_empty() || !self.dismissed.contains(&key) {
+            if self.take_dismissal(other, key) {
                 taken.push(format!("key {key}, as a certifier"));
-                self.apply(CustodyChange::Dismiss(key));
-                self.upheld.extend(kept.into_iter().map(|app| (key, app)));
-                self.graces.insert(key, ends);
             }
         }
         taken
+    }
+
+    /// Whether that ends any certificate here.
+    pub(in crate::policy) fn take_dismissal(&mut self, other: &Self, key: PublicKey) -> bool {
+        let date = other.dismissed_ms.get(&key).copied();
+        let is_news = date > self.dismissed_ms.get(&key).copied();
+        (self.dismissed_ms).extend(date.filter(|_| is_news).map(|it| (key, it)));
+        let own = self.graces.get(&key).cloned().unwrap_or_default();
+        let apps = BTreeSet::from_iter(self.certified_by(&key).chain(other.certified_by(&key)));
+        let ends = self.earlier_ends(other, &key, &apps);
+        let standing = apps.into_iter().filter(|app| self.stands_by(&key, app));
+        // † A restored cluster has no delegates, and stands by its certifiers all the same.
+        let (kept, lost): (Vec<_>, Vec<_>) =
+            (standing.cloned()).partition(|app| other.stands_by(&key, app));
+        let ends_any = ends != own || !lost.is_empty() || !self.dismissed.contains(&key);
+        if ends_any || is_news {
+            self.apply(CustodyChange::Dismiss(key));
+            self.upheld.extend(kept.into_iter().map(|app| (key, app)));
+            self.graces.insert(key, ends);
+        }
+        ends_any
     }
 
     /// `apps` are those that either has it as a certifier of.
