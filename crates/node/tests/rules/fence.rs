@@ -1,6 +1,7 @@
 //! What a fenced node needs before it vouches for its disk, and how it gets out.
 
 mod notes;
+mod noting;
 
 use kedge_core::{
     attest::{Attestation, Role},
