@@ -25,6 +25,7 @@ from testing.secret_lives import vault_port
 
 REQUESTS = 600
 SECONDS = float(os.environ.get("KEDGE_FUZZ_SECONDS", "0"))
+pytestmark = pytest.mark.timeout(SECONDS + 600)
 # For one request.
 MOST_CPU_S, MOST_GROWTH_MIB = 1, 64
 
