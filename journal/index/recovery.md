@@ -28,6 +28,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 |---|---|---|
 | [The witnesses demanded admins whom no server knew](../bugs/witnesses-demanded-admins-whom-nobody-knew.md) | 0.8.0 | current |
 | [Two recoveries shared their tokens and proposals](../bugs/two-recoveries-shared-their-tokens.md) | 0.8.0 | current |
+| [Steady writes froze a key node's note](../bugs/steady-writes-froze-the-note.md) | 0.8.0 | current |
 | [`status` advised away the last whole disks](../bugs/status-advised-away-the-last-whole-disks.md) | 0.8.0 | current |
 | [Replicas that were declared dead run on with most members](../bugs/replicas-that-were-declared-dead-run-on.md) | 0.8.0 | current |
 | [Old disks had other members, and another minimum](../bugs/old-disks-had-other-members.md) | 0.8.0 | current |
@@ -39,7 +40,9 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A write that was only read](../bugs/a-write-that-was-only-read.md) | 0.8.0 | current |
 | [A write hid a keeper's `publish` from the witnesses](../bugs/a-write-hid-a-publish-from-the-witnesses.md) | 0.8.0 | current |
 | [A withdrawn escrow returned after a second recovery](../bugs/a-withdrawn-escrow-returned.md) | 0.8.0 | current |
+| [A roll call lowered a key node's note](../bugs/a-roll-call-lowered-the-note.md) | 0.8.0 | current |
 | [A recovery skipped a node that was let back](../bugs/a-recovery-skipped-a-node-that-was-let-back.md) | 0.8.0 | current |
+| [A recovery dropped endings that a restore keeps](../bugs/a-recovery-dropped-what-a-restore-keeps.md) | 0.8.0 | current |
 | [A lost order said "Done"](../bugs/a-lost-order-said-done.md) | 0.8.0 | current |
 | [A loss was shown as everything](../bugs/a-loss-was-shown-as-everything.md) | 0.8.0 | current |
 | [A loss that nobody agreed to](../bugs/a-loss-that-nobody-agreed-to.md) | 0.8.0 | current |
