@@ -14,6 +14,8 @@
 A node is passing if it has an issuer or `leave_on_stop`. The files are sealed, chained and anchored already, so the *steward* that takes them needs no key and no trust: what it drops or alters shows as a gap, as on the node's own disk.
 
 ## The hand-over
+This is how it was first built. Its [pace](bugs/stewards-fell-behind.md), its [last check and the steward's room](bugs/a-leaver-took-its-stewards-word.md) and the [copies of writes](bugs/every-passing-node-sent-every-write.md) have changed since.
+
 - It copies files, not batches. A file only grows, so a piece is a name, an offset and bytes, and the answer is the length that the steward has synced. That one answer covers a lost message, a restart of either side and an emptied disk.
 - It uses the bulk link between nodes, but not the protocol's thread. An admin's errand was the other way, but a stranger's link takes only 128 KiB at a time, and a node has no admin's key.
 - The view does not say who has `leave_on_stop`. Such a node declines, and is asked again only if nobody else is left. Then the lowest seats come first, since autoscalers mostly end their newest machines.

@@ -12,9 +12,13 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [Stewards fell behind, and stayed behind](../bugs/stewards-fell-behind.md) | 0.8.0 | current |
 | [One forbidden name blamed the others](../bugs/one-forbidden-name-blamed-the-others.md) | 0.8.0 | current |
 | [Logins lost their request id](../bugs/logins-lost-their-request-id.md) | 0.8.0 | current |
+| [Every passing node sent its steward every write's record](../bugs/every-passing-node-sent-every-write.md) | 0.8.0 | current |
 | [An overtaken answer dropped the trail's anchor](../bugs/an-overtaken-answer-dropped-the-anchor.md) | 0.8.0 | current |
+| [A leaver took its steward's old word](../bugs/a-leaver-took-its-stewards-word.md) | 0.8.0 | current |
+| [A closed trail began another chain](../bugs/a-closed-trail-began-a-chain.md) | 0.8.0 | current |
 | [What an export missed at the stewards](../bugs/what-an-export-missed-at-stewards.md) | 0.7.0 | current |
 | [Admins who never took office got the audit trail's keys](../bugs/heirs-read-the-audit-trail-in-a-recovery.md) | 0.7.0 | current |
 | [A node whose clock stood still hid its reads](../bugs/a-stopped-clock-hid-reads.md) | 0.7.0 | current |

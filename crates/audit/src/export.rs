@@ -172,7 +172,7 @@ impl Unseen {
 }
 
 /// Whoever plants a file picks its name, and can guess a text. But no text has a batch's start in it.
-fn begins_a_trail(file: &mut File, name: Name) -> io::Result<bool> {
+pub(crate) fn begins_a_trail(file: &mut File, name: Name) -> io::Result<bool> {
     let start = pieces(file, name)?.find(|it| !it.as_ref().is_ok_and(|it| it.header.is_none()));
     Ok(start.transpose()?.is_some())
 }

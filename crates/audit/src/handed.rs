@@ -1,166 +1,190 @@
 //! The copies of other nodes' trails that this node has been handed. It has no key to them.
 //!
-//! Each is the start of its original, under the same name. When their room is used up, the oldest go.
+//! Each is the start of its original, under the same name. `copy` changes one, and `shelf` shares their room.
+
+mod copy;
+mod shelf;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io::{self, Seek as _, SeekFrom, Write as _},
-    time::{Duration, SystemTime},
+    io,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    thread,
+    time::SystemTime,
 };
 
-use kedge_core::{audit::Piece, ids::NodeId, wire};
+use kedge_core::{
+    ids::NodeId,
+    stewards::{Piece, Purpose},
+};
 use kedge_folder::{Folder, Subfolder, if_found};
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 
-use crate::{deposits, files::Name};
+pub use self::shelf::HANDED_BYTES;
+use self::{copy::Stored, shelf::Shelf};
+use crate::listing::{Files, list, node_of};
 
 /// In a node's data directory.
 pub const HANDED_FOLDER: &str = "audit-of-others";
-pub const HANDED_BYTES: u64 = 4 << 30;
-/// The store needs the rest of the room that they could have.
-const SHARE_OF_DISK: u64 = 4;
-/// What a file counts for at the least, which bounds their number.
-const LEAST_BYTES: u64 = 256 << 10;
-/// A file that may still grow would only be handed over again.
-const KEPT_FOR: Duration = Duration::from_secs(60);
+/// A file system serves syncs that wait together with one commit.
+const SYNCS_AT_ONCE: usize = 32;
 
 pub struct Handed {
     pub(crate) folder: Subfolder,
-    /// By name, once the folder has been read.
-    files: Mutex<Option<Files>>,
+    shelf: Mutex<Shelf>,
+    /// Whether every file's name is durable.
+    has_synced_names: AtomicBool,
 }
 
-type Files = BTreeMap<String, Held>;
-
-struct Held {
-    node: NodeId,
-    bytes: u64,
-    written: SystemTime,
+/// What the disk has now, for each piece of an offer.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Taken {
+    pub lengths: Vec<u64>,
+    /// The places of the checks that failed.
+    pub differing: Vec<u32>,
 }
 
 impl Handed {
     pub fn new(folder: Subfolder) -> Self {
-        let files = Mutex::default();
-        Self { folder, files }
+        Self {
+            folder,
+            shelf: Mutex::default(),
+            has_synced_names: false.into(),
+        }
     }
 
     pub fn nodes(&self) -> io::Result<BTreeSet<NodeId>> {
-        Ok(self.files()?.values().map(|it| it.node).collect())
+        Ok(self.shelf()?.nodes().collect())
     }
 
-    /// The names and lengths of these nodes' files.
-    pub(crate) fn of(&self, is_wanted: impl Fn(&NodeId) -> bool) -> io::Result<Vec<(String, u64)>> {
-        let files = self.files()?;
-        let wanted = files.iter().filter(|it| is_wanted(&it.1.node));
-        Ok(wanted.map(|(name, it)| (name.clone(), it.bytes)).collect())
+    /// An export has begun, so copies that are complete will soon not be the only ones.
+    pub fn note_export(&self, now: SystemTime) {
+        self.shelf.lock().note_export(now);
     }
 
-    /// Returns how much of each piece's file is on the disk now. It takes no piece that would leave a hole.
-    pub fn take(&self, pieces: &[Piece], free_bytes: Option<u64>) -> io::Result<Vec<u64>> {
-        let folder = self.folder.make()?;
-        self.make_room(&folder, free_bytes)?;
-        let (mut lengths, mut has_new) = (Vec::new(), false);
-        for piece in pieces {
-            let node = node_of(&piece.name).ok_or(io::ErrorKind::InvalidData)?;
-            let bytes = store(&folder, piece)?;
-            lengths.push(bytes);
-            if bytes > 0 {
-                let written = SystemTime::now();
-                let held = Held {
-                    node,
-                    bytes,
-                    written,
-                };
-                self.files()?.insert(piece.name.clone(), held);
+    pub(crate) fn of(&self, is_wanted: impl Fn(&NodeId) -> bool) -> io::Result<Files> {
+        let shelf = self.shelf()?;
+        let wanted = shelf.files().iter().filter(|it| is_wanted(&it.1.node));
+        Ok(wanted.map(|(name, it)| (name.clone(), *it)).collect())
+    }
+
+    /// Stores these nodes' offers together, with one sync for each file. It takes no piece that would leave a hole.
+    pub fn take(
+        &self,
+        offers: &[(NodeId, &[Piece])],
+        free_bytes: Option<u64>,
+        now: SystemTime,
+    ) -> Vec<io::Result<Taken>> {
+        self.take_all(offers, free_bytes, now)
+            .unwrap_or_else(|error| offers.iter().map(|_| Err(again(&error))).collect())
+    }
+
+    fn take_all(
+        &self,
+        offers: &[(NodeId, &[Piece])],
+        free_bytes: Option<u64>,
+        now: SystemTime,
+    ) -> io::Result<Vec<io::Result<Taken>>> {
+        if offers.iter().all(|it| it.1.is_empty()) {
+            return Ok(offers.iter().map(|_| Ok(Taken::default())).collect());
+        }
+        let folder = match if_found(self.folder.open())? {
+            Some(folder) if self.has_synced_names.load(SeqCst) => folder,
+            _ => self.folder.make()?,
+        };
+        let (mut by_file, mut verdicts) = (BTreeMap::<&str, Vec<&Piece>>::new(), Vec::new());
+        let mut shelf = self.shelf()?;
+        shelf.review(&folder, free_bytes, now)?;
+        let room = shelf.room(free_bytes);
+        for &(sender, pieces) in offers {
+            verdicts.push(pieces.iter().try_for_each(|piece| {
+                let node = node_of(&piece.name).filter(|it| may_send(sender, *it, piece));
+                let is_admitted = shelf.admit(node.ok_or(io::ErrorKind::InvalidData)?, piece, room);
+                if !is_admitted && piece.purpose != Purpose::Refill {
+                    let why = "their room is used up, and none of them is known to be exported";
+                    return Err(io::Error::new(io::ErrorKind::StorageFull, why));
+                }
+                (by_file.entry(&piece.name).or_default()).extend(is_admitted.then_some(piece));
+                Ok(())
+            }));
+        }
+        drop(shelf);
+
+        let stored = store_all(&folder, by_file);
+        let mut shelf = self.shelf()?;
+        for (name, outcome) in &stored {
+            match outcome {
+                Ok(it) => shelf.note(name, it.bytes, it.has_changed.then_some(now)),
+                Err(_) => shelf.doubt(),
             }
-            has_new |= piece.offset == 0;
         }
-        if has_new {
+        drop(shelf);
+        if (stored.values()).any(|it| it.as_ref().map_or(true, |it| it.is_new)) {
+            self.has_synced_names.store(false, SeqCst);
+        }
+        if !self.has_synced_names.load(SeqCst) {
             folder.sync()?;
+            self.has_synced_names.store(true, SeqCst);
         }
-        Ok(lengths)
+        let answer = |(&(_, pieces), verdict): (&(_, &[Piece]), io::Result<()>)| {
+            verdict?;
+            let mut taken = Taken::default();
+            for (place, piece) in (0..).zip(pieces) {
+                let file = stored[&*piece.name].as_ref().map_err(again)?;
+                taken.lengths.push(file.bytes);
+                (taken.differing).extend(file.fails(piece).then_some(place));
+            }
+            Ok(taken)
+        };
+        Ok(offers.iter().zip(verdicts).map(answer).collect())
     }
 
-    fn make_room(&self, folder: &Folder, free_bytes: Option<u64>) -> io::Result<()> {
-        let (mut files, weight) = (self.files()?, |it: &Held| it.bytes.max(LEAST_BYTES));
-        let shared = free_bytes.map_or(u64::MAX, |free| {
-            files.values().fold(free, |sum, it| sum + it.bytes) / SHARE_OF_DISK
-        });
-        let mut used: u64 = files.values().map(weight).sum();
-        while used + LEAST_BYTES > shared.min(HANDED_BYTES) {
-            let oldest = files.iter().min_by_key(|it| it.1.written);
-            let is_old = |it: &Held| it.written.elapsed().map_or(true, |it| it > KEPT_FOR);
-            let (name, held) =
-                (oldest.filter(|it| is_old(it.1))).ok_or(io::ErrorKind::StorageFull)?;
-            folder.remove(name)?;
-            used -= weight(held);
-            let name = name.clone();
-            files.remove(&name);
+    fn shelf(&self) -> io::Result<MutexGuard<'_, Shelf>> {
+        let mut shelf = self.shelf.lock();
+        if !shelf.is_listed() {
+            let folder = if_found(self.folder.open())?;
+            let files = folder.map_or(Ok(Files::new()), |folder| {
+                for name in list(&folder)?.keys() {
+                    // A copy that can't be cut is still read, and mended at its next check.
+                    _ = copy::cut_zeros(&folder, name);
+                }
+                list(&folder)
+            });
+            shelf.set(files?);
         }
-        Ok(())
-    }
-
-    fn files(&self) -> io::Result<MappedMutexGuard<'_, Files>> {
-        let mut files = self.files.lock();
-        if files.is_none() {
-            *files = Some(if_found(self.folder.open())?.map_or(Ok(Files::new()), |it| list(&it))?);
-        }
-        Ok(MutexGuard::map(files, |it| it.get_or_insert_default()))
+        Ok(shelf)
     }
 }
 
-/// The names and lengths of one node's files.
-pub(crate) fn own(folder: &Subfolder, node: NodeId) -> io::Result<Vec<(String, u64)>> {
-    let files = if_found(folder.open())?.map_or(Ok(Files::new()), |it| list(&it))?;
-    let own = files.into_iter().filter(|it| it.1.node == node);
-    Ok(own.map(|(name, it)| (name, it.bytes)).collect())
-}
-
-fn list(folder: &Folder) -> io::Result<Files> {
-    let mut files = Files::new();
-    for name in folder.names()? {
-        if let Some(node) = node_of(&name)
-            && let Some(about) = if_found(folder.file(&name).and_then(|it| it.metadata()))?
-        {
-            let (bytes, written) = (about.len(), about.modified()?);
-            let held = Held {
-                node,
-                bytes,
-                written,
-            };
-            files.insert(name, held);
-        }
+/// Only its own node can tell that a file's bytes are right, or needless.
+fn may_send(sender: NodeId, owner: NodeId, piece: &Piece) -> bool {
+    match piece.purpose {
+        Purpose::Append | Purpose::Refill | Purpose::Check { .. } => true,
+        Purpose::Mend | Purpose::Remove => sender == owner,
     }
-    Ok(files)
 }
 
-/// `None` for a name that no node gives to a file of its trail.
-fn node_of(name: &str) -> Option<NodeId> {
-    let batches = Name::parse(name.as_ref()).filter(|it| it.to_string() == name);
-    batches
-        .map(|it| it.node)
-        .or_else(|| deposits::node_of(name))
-}
-
-fn store(folder: &Folder, piece: &Piece) -> io::Result<u64> {
-    let Some(name) = Name::parse(piece.name.as_ref()) else {
-        let deposit = wire::decode(&piece.bytes).ok();
-        let deposit = deposit.filter(|it| deposits::name_of(it) == piece.name);
-        deposits::keep(folder, &[deposit.ok_or(io::ErrorKind::InvalidData)?])?;
-        return Ok(piece.bytes.len() as u64);
+fn store_all<'a>(
+    folder: &Folder,
+    by_file: BTreeMap<&'a str, Vec<&Piece>>,
+) -> BTreeMap<&'a str, io::Result<Stored>> {
+    let helpers = 1..by_file.len().min(SYNCS_AT_ONCE);
+    let (due, stored) = (Mutex::new(by_file), Mutex::new(BTreeMap::new()));
+    let next = || due.lock().pop_first();
+    let work = || {
+        while let Some((name, pieces)) = next() {
+            let outcome = copy::store(folder, name, &pieces);
+            stored.lock().insert(name, outcome);
+        }
     };
-    let start = if_found(name.open_in(folder).and_then(|it| name.start_of(&it)))?;
-    let known = (start.flatten()).map(|start| folder.marked_file(&piece.name, &start));
-    let mut file = match known.transpose()?.flatten() {
-        Some(file) => file,
-        None if piece.offset == 0 => folder.create(&piece.name)?,
-        None => return Ok(0),
-    };
-    let held = file.seek(SeekFrom::End(0))?;
-    let repeated = held.checked_sub(piece.offset);
-    let new = repeated.and_then(|it| piece.bytes.get(it as usize..));
-    file.write_all(new.unwrap_or_default())?;
-    // Its sender's disk may be gone as soon as it has the answer.
-    file.sync_data()?;
-    file.stream_position()
+    thread::scope(|scope| {
+        // The others do the work of one that can't be started.
+        helpers.for_each(|_| _ = thread::Builder::new().spawn_scoped(scope, work));
+        work();
+    });
+    stored.into_inner()
+}
+
+fn again(error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), error.to_string())
 }

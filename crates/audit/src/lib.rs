@@ -7,6 +7,7 @@
 //! `export` takes what a reader lacks off the node, but for the `past` that it does not want.
 //! The `deposits` beside the batches open them if the registry forgets their key.
 //! A node whose disk may go with it has an `outbox`, and other nodes keep what they are `handed` from that.
+//! Its records from blocks are `withheld` while those nodes have them too.
 
 mod batch;
 mod blocks;
@@ -15,6 +16,7 @@ mod export;
 mod files;
 mod handed;
 mod kept;
+mod listing;
 mod log;
 mod outbox;
 mod owner;
@@ -24,21 +26,24 @@ mod reach;
 mod record;
 mod sink;
 mod thin;
+mod tie;
 mod trail;
 mod verify;
+mod withheld;
 mod writes;
 
 pub use batch::Sealer;
 pub use export::{Seen, Unseen, spool};
 pub use files::Name;
-pub use handed::{HANDED_BYTES, HANDED_FOLDER, Handed};
+pub use handed::{HANDED_BYTES, HANDED_FOLDER, Handed, Taken};
 pub use kedge_folder::Subfolder;
 pub use log::Log;
-pub use outbox::{Delivery, FIRST_PIECE_BYTES, Outbox};
+pub use outbox::{Delivery, Outbox, Sent};
 pub use owner::Owner;
 pub use past::Past;
 pub use record::{Event, Record};
 pub use thin::Room;
+pub use tie::Tie;
 pub use trail::Trail;
 pub use verify::{Chain, Entry, Folder, Problem};
 pub use writes::Writes;

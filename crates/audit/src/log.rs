@@ -12,6 +12,7 @@ use std::{
 
 use kedge_core::wire;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 
 use crate::{Record, reach::Reach, record::Account};
 
@@ -51,6 +52,8 @@ pub(crate) struct Gathered {
     since_ms: u64,
     /// Of the dropped ones too.
     pub reach: Reach,
+    /// Those that its records from blocks account for.
+    pub versions: RangeSet<u64>,
 }
 
 impl Log {
@@ -80,6 +83,7 @@ impl Log {
             *taken = HashMap::new();
         }
         gathered.records += 1;
+        (gathered.versions).extend(Some(record.versions()).filter(|it| !it.is_empty()));
         self.unwritten_bytes.fetch_add(bytes, Relaxed);
         if (start + 1..=start + bytes).contains(&SEAL_EARLY_BYTES) {
             self.sealer.get().inspect(|sealer| sealer.unpark());

@@ -1,48 +1,59 @@
 //! What a node has yet to hand to a *steward*, another node that stores [copies](crate::handed) of trails.
+//!
+//! It asks for each copy's length, sends what that lacks, checks the rest by hash, and mends what differs.
+
+mod held;
+mod load;
+#[cfg(test)]
+mod tests;
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeSet, HashMap},
     io,
-    os::unix::fs::FileExt as _,
+    ops::Range,
     sync::Arc,
 };
 
 use kedge_core::{
-    audit::Piece,
+    audit::AuditKey,
+    format::Format,
     ids::{IncarnationId, NodeId},
+    stewards::{Piece, Purpose},
     wire,
 };
 use kedge_folder::{Subfolder, if_found};
+use rangemap::RangeSet;
 
+pub use self::load::{Delivery, Sent};
+use self::{held::Held, load::Load};
 use crate::{
     deposits,
-    files::Name,
-    handed::{self, Handed},
+    export::begins_a_trail,
+    files::{Batches, Name},
+    handed::{Handed, Taken},
+    listing::{self, Files},
 };
-
-/// A steward may have the file already. Its answer to the first piece says so.
-pub const FIRST_PIECE_BYTES: u64 = 64 << 10;
-/// Each costs its steward a sync.
-const MAX_PIECES: usize = 16;
 
 pub struct Outbox {
     node: NodeId,
     own: Subfolder,
     handed: Arc<Handed>,
-    /// How much of each file each steward has said that it has.
-    held: HashMap<IncarnationId, HashMap<String, u64>>,
-    /// The steward that lacked nothing at the last look, and this node's files then.
-    last_look: Option<(IncarnationId, BTreeSet<String>)>,
+    stewards: HashMap<IncarnationId, Steward>,
+    /// How much of each file any steward has had.
+    given: HashMap<String, u64>,
+    /// Files of its own that the node has replaced by kept ones.
+    thinned: BTreeSet<String>,
+    /// The length at which a file was found not to be what its name says.
+    foreign: HashMap<String, u64>,
+    is_last: bool,
 }
 
-pub struct Delivery<'a> {
-    pub steward: (IncarnationId, NodeId),
-    /// If so, this steward must have all. Other stewards, and other trails' nodes, may be going too.
-    pub is_last: bool,
-    /// Such a node hands its trail over itself.
-    pub is_present: &'a dyn Fn(&NodeId) -> bool,
-    /// At least [`FIRST_PIECE_BYTES`].
-    pub most_bytes: u64,
+#[derive(Default)]
+struct Steward {
+    files: HashMap<String, Held>,
+    /// Whether time has gone by, in sending or checking, since it was asked for all lengths.
+    has_worked: bool,
 }
 
 impl Outbox {
@@ -51,254 +62,211 @@ impl Outbox {
             node,
             own,
             handed,
-            held: HashMap::new(),
-            last_look: None,
+            stewards: HashMap::new(),
+            given: HashMap::new(),
+            thinned: BTreeSet::new(),
+            foreign: HashMap::new(),
+            is_last: false,
         }
     }
 
     /// Forgets what the other stewards had. A new process may have another disk.
     pub fn keep_to(&mut self, still_runs: impl Fn(&IncarnationId) -> bool) {
-        self.held.retain(|steward, _| still_runs(steward));
+        self.stewards.retain(|steward, _| still_runs(steward));
     }
 
-    pub fn note_held(&mut self, steward: IncarnationId, pieces: Vec<Piece>, lengths: Vec<u64>) {
-        let names = pieces.into_iter().map(|it| it.name);
-        (self.held.entry(steward).or_default()).extend(names.zip(lengths));
+    /// From now on one steward must have all. Other stewards, and other trails' nodes, may be going too.
+    pub fn begin_last(&mut self) {
+        self.is_last = true;
+        // † What a steward once said is no word on what its disk has now.
+        self.stewards.clear();
+        self.foreign.clear();
+    }
+
+    /// Has that steward asked for its lengths again, and then sent the older files that it lacks.
+    pub fn review(&mut self, steward: IncarnationId) {
+        for held in self.stewards.entry(steward).or_default().files.values_mut() {
+            (held.length, held.is_postponed) = (None, false);
+        }
+    }
+
+    pub fn note_thinned(&mut self, names: Vec<Name>) {
+        self.thinned.extend(names.iter().map(Name::to_string));
+    }
+
+    /// `keys` are this node's.
+    pub fn note_taken(
+        &mut self,
+        steward: IncarnationId,
+        sent: Vec<Sent>,
+        taken: &Taken,
+        keys: &[AuditKey],
+    ) {
+        for ((place, sent), &length) in (0..).zip(sent).zip(&taken.lengths) {
+            let is_whole = length >= sent.range.end;
+            let differs = is_whole && taken.differing.contains(&place);
+            let sound = differs.then(|| self.sound_parts(&sent.name, keys).unwrap_or_default());
+            let given = self.given.entry(sent.name.clone()).or_default();
+            *given = length.max(*given);
+            let files = &mut self.stewards.entry(steward).or_default().files;
+            let held = files.entry(sent.name).or_default();
+            held.note_length(length, self.is_last);
+            match (sent.purpose, sound) {
+                (Purpose::Check { .. }, Some(sound)) => held.note_differing(sent.range, &sound),
+                (Purpose::Check { .. }, None) if is_whole => held.note_same(sent.range),
+                (Purpose::Mend, _) if is_whole => held.note_mended(sent.range),
+                (Purpose::Refill, _) => held.is_postponed |= !is_whole,
+                _ => {}
+            }
+        }
+    }
+
+    /// Whether the piece is one by which it asks what a steward has.
+    pub fn only_asks(piece: &Piece) -> bool {
+        piece.purpose == Purpose::Append
+            && (piece.bytes.is_empty() || deposits::is_name(&piece.name))
     }
 
     pub fn is_empty(&self) -> io::Result<bool> {
-        Ok(handed::own(&self.own, self.node)?.is_empty() && self.handed.nodes()?.is_empty())
+        Ok(listing::own(&self.own, self.node)?.is_empty() && self.handed.nodes()?.is_empty())
     }
 
-    /// None once there is nothing to hand over.
+    /// None once there is nothing to hand over. In the last hand-over, the steward has then just shown that it has all.
     pub fn due(&mut self, delivery: &Delivery<'_>) -> io::Result<Vec<Piece>> {
-        let (steward, its_node) = delivery.steward;
-        let own = handed::own(&self.own, self.node)?;
+        let (id, its_node) = delivery.steward;
+        let own = listing::own(&self.own, self.node)?;
         let others = self.handed.of(|node| {
             // † A steward that leaves has the only copy of the trails of those that left before it.
-            let is_due = delivery.is_last || !(delivery.is_present)(node);
+            let is_due = self.is_last || !(delivery.is_present)(node);
             is_due && ![its_node, self.node].contains(node)
         })?;
-        self.pass_over_thinned(steward, &own);
-        let listed = BTreeSet::from_iter(own.iter().chain(&others).map(|it| &it.0));
-        (self.held.values_mut()).for_each(|it| it.retain(|name, _| listed.contains(name)));
-
-        let (mut pieces, mut room) = (Vec::new(), delivery.most_bytes);
-        let folders = [(&self.own, &own), (&self.handed.folder, &others)];
-        let files =
-            (folders.iter()).flat_map(|(folder, all)| all.iter().map(move |it| (folder, it)));
-        for (folder, (name, bytes)) in files {
-            let mut counted = (self.held.iter()).filter(|it| *it.0 == steward || !delivery.is_last);
-            if counted.any(|it| it.1.get(name) >= Some(bytes)) {
-                continue;
-            }
-            if room < FIRST_PIECE_BYTES || pieces.len() == MAX_PIECES {
-                break;
-            }
-            let held = self.held.entry(steward).or_default();
-            let (offset, most) = held
-                .get(name)
-                .map_or((0, FIRST_PIECE_BYTES), |&it| (it, room));
-            match if_found(read(folder, name, offset..(offset + most).min(*bytes)))?.flatten() {
-                Some(piece) => {
-                    room -= piece.bytes.len() as u64;
-                    pieces.push(piece);
+        self.forget_all_but(&own, &others);
+        let (mut load, mut trouble) = (Load::new(delivery), Ok(()));
+        for (is_own, files) in [(true, &own), (false, &others)] {
+            // The newest are the least likely to have been exported.
+            let mut files = Vec::from_iter(files);
+            files.sort_by_key(|(name, it)| Reverse((deposits::is_name(name), it.written)));
+            for (name, it) in files {
+                if !load.is_full() && self.foreign.get(name) != Some(&it.bytes) {
+                    // One file that can't be read or mended holds up no other.
+                    trouble = trouble.and(self.load(&mut load, is_own, name, it.bytes));
                 }
-                // It is looked at again if it grows.
-                None => _ = held.insert(name.clone(), *bytes),
             }
         }
-        let names = || own.iter().map(|it| it.0.clone()).collect();
-        self.last_look = pieces.is_empty().then(|| (steward, names()));
-        Ok(pieces)
-    }
-
-    /// What is [kept](crate::kept) of files that the steward has is no news. A flood would be sent eight times.
-    fn pass_over_thinned(&mut self, steward: IncarnationId, own: &[(String, u64)]) {
-        let Some((_, known)) = self.last_look.take().filter(|it| it.0 == steward) else {
-            return;
-        };
+        let steward = self.stewards.entry(id).or_default();
+        let has = |name: &str| steward.files.get(name).and_then(|it| it.length);
         let is_kept = |name: &str| Name::parse(name.as_ref()).is_some_and(|it| it.is_kept);
-        let new = (own.iter()).filter(|it| is_kept(&it.0) && !known.contains(&it.0));
-        self.held.entry(steward).or_default().extend(new.cloned());
-    }
-}
-
-/// `None` for a file that is not what its name says.
-fn read(folder: &Subfolder, name: &str, range: std::ops::Range<u64>) -> io::Result<Option<Piece>> {
-    let folder = folder.open()?;
-    let piece = |offset, bytes: Vec<u8>| Piece {
-        name: name.into(),
-        offset,
-        bytes: bytes.into(),
-    };
-    let Some(batches) = Name::parse(name.as_ref()) else {
-        return Ok(deposits::read(&folder, name).map(|it| piece(0, wire::encode(&it))));
-    };
-    let file = batches.open_in(&folder)?;
-    // † A hard link may lead to the platform's key, and another host would get it.
-    if batches.start_of(&file)?.is_none() {
-        return Ok(None);
-    }
-    let mut bytes = vec![0; (range.end - range.start) as usize];
-    let count = file.read_at(&mut bytes, range.start)?;
-    bytes.truncate(count);
-    Ok((count > 0).then(|| piece(range.start, bytes)))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::{fs, io::Write as _, time::SystemTime};
-
-    use kedge_core::{audit::AuditKey, crypto::SecretKey, ids::Nonce};
-    use tempfile::TempDir;
-
-    use super::*;
-    use crate::Sealer;
-
-    struct Node {
-        id: (IncarnationId, NodeId),
-        data: TempDir,
-        outbox: Outbox,
-        sealer: Sealer,
-        file: String,
-    }
-
-    impl Node {
-        fn new(number: u8) -> Self {
-            let (id, data) = (NodeId([number; 16]), tempfile::tempdir().unwrap());
-            let folder = |name| Subfolder::at(&data.path().join(name)).unwrap();
-            folder("own").make().unwrap();
-            let key = AuditKey {
-                generation: 0,
-                key: SecretKey::from_bytes([2; 32]),
-            };
-            let name = Name {
-                node: id,
-                is_kept: false,
-                chain: Nonce([number; 16]),
-                first_batch: 0,
-            };
-            Self {
-                id: (IncarnationId([number; 32]), id),
-                outbox: Outbox::new(id, folder("own"), Handed::new(folder("others")).into()),
-                sealer: Sealer::new(id, &key, name.chain),
-                file: name.to_string(),
-                data,
+        // † Until then, the files that were thinned have the only copy of what was kept of them.
+        let has_kept = (own.iter()).all(|(name, it)| !is_kept(name) || has(name) >= Some(it.bytes));
+        if has_kept && delivery.format >= Format::V8 {
+            for name in (self.thinned.iter()).filter(|it| steward.files.contains_key(*it)) {
+                load.add(name, 0, Vec::new(), Purpose::Remove);
             }
         }
-
-        fn record(&mut self, bytes: usize) {
-            let path = self.data.path().join("own").join(&self.file);
-            let file = fs::File::options().append(true).create(true).open(path);
-            let (_, batch) = self.sealer.seal(&vec![0; bytes], 1, 0);
-            file.unwrap().write_all(&batch).unwrap();
+        steward.has_worked |= load.has_work;
+        if !load.pieces.is_empty() {
+            return Ok(load.pieces);
         }
+        trouble?;
+        // † A file that was checked early may have gone meanwhile.
+        if self.is_last && std::mem::take(&mut steward.has_worked) {
+            self.review(id);
+            return self.due(delivery);
+        }
+        Ok(Vec::new())
+    }
 
-        /// Returns how many bytes it sent.
-        fn hand_to(&mut self, steward: &Self, is_last: bool) -> usize {
-            let delivery = Delivery {
-                steward: steward.id,
-                is_last,
-                is_present: &|_| true,
-                most_bytes: 100_000,
-            };
-            let mut sent = 0;
-            while let pieces @ [_, ..] = &self.outbox.due(&delivery).unwrap()[..] {
-                sent += pieces.iter().map(|it| it.bytes.len()).sum::<usize>();
-                let lengths = steward.outbox.handed.take(pieces, None).unwrap();
-                self.outbox.note_held(steward.id.0, pieces.into(), lengths);
+    fn forget_all_but(&mut self, own: &Files, others: &Files) {
+        let is_listed = |name: &String| own.contains_key(name) || others.contains_key(name);
+        self.given.retain(|name, _| is_listed(name));
+        self.foreign.retain(|name, _| is_listed(name));
+        for steward in self.stewards.values_mut() {
+            (steward.files).retain(|name, it| {
+                is_listed(name) || (self.thinned.contains(name) && it.length != Some(0))
+            });
+        }
+        let is_held = |name: &String| self.stewards.values().any(|it| it.files.contains_key(name));
+        self.thinned.retain(is_held);
+    }
+
+    /// Adds what is due of one file.
+    fn load(
+        &mut self,
+        load: &mut Load<'_>,
+        is_own: bool,
+        name: &str,
+        bytes: u64,
+    ) -> io::Result<()> {
+        let is_checked = load.delivery.format >= Format::V8;
+        let is_refill = is_checked && !self.is_last && self.given.get(name) >= Some(&bytes);
+        let steward = self.stewards.entry(load.delivery.steward.0).or_default();
+        let held = steward.files.entry(name.into()).or_insert_with(|| {
+            let mut held = Held::default();
+            // The steward that had it may be back in a moment.
+            held.is_postponed = is_refill;
+            held
+        });
+        let folder = if is_own {
+            &self.own
+        } else {
+            &self.handed.folder
+        };
+        let (Some(length), Some(parsed)) = (held.length, Name::parse(name.as_ref())) else {
+            if !deposits::is_name(name) {
+                // No steward begins a file at this offset.
+                load.add(name, 1, Vec::new(), Purpose::Append);
+            } else if held.length.is_none() {
+                match deposits::read(&folder.open()?, name) {
+                    Some(it) => load.add(name, 0, wire::encode(&it), Purpose::Append),
+                    None => _ = self.foreign.insert(name.into(), bytes),
+                }
             }
-            sent
+            return Ok(());
+        };
+        if held.is_beyond_mending {
+            let why = format!("the steward's copy of {name} differs, and can't be mended");
+            return Err(io::Error::other(why));
         }
-
-        fn has_all_of(&self, other: &Self) -> bool {
-            let read = |of: &Self, folder| fs::read(of.data.path().join(folder).join(&other.file));
-            read(self, "others").ok() == Some(read(other, "own").unwrap())
+        let own_part =
+            |it: &Range<u64>| Some(it.start..it.end.min(bytes)).filter(|it| !it.is_empty());
+        let lacking = own_part(&(length..bytes)).filter(|_| !(is_refill && held.is_postponed));
+        let unchecked = held.unchecked.iter().filter(|_| is_checked);
+        let unchecked = Vec::from_iter(unchecked.filter_map(own_part));
+        let damaged = Vec::from_iter(held.damaged.iter().filter_map(own_part));
+        if lacking.is_none() && unchecked.is_empty() && damaged.is_empty() {
+            return Ok(());
         }
-    }
-
-    #[test]
-    fn a_steward_gets_only_what_it_lacks_and_all_again_once_it_has_lost_that() {
-        let [mut node, steward] = [1, 2].map(Node::new);
-        node.record(500_000);
-        assert!(node.hand_to(&steward, false) < 501_000 && steward.has_all_of(&node));
-        node.record(1000);
-        assert!(node.hand_to(&steward, false) < 1200 && steward.has_all_of(&node));
-        node.outbox.keep_to(|_| false);
-        assert_eq!(node.hand_to(&steward, false) as u64, FIRST_PIECE_BYTES);
-        fs::remove_dir_all(steward.data.path().join("others")).unwrap();
-        node.record(1000);
-        node.hand_to(&steward, false);
-        assert!(steward.has_all_of(&node));
-    }
-
-    #[test]
-    fn a_node_that_leaves_hands_one_steward_its_own_trail_and_all_that_it_keeps() {
-        let [mut first, mut second, third, fourth] = [1, 2, 3, 4].map(Node::new);
-        first.record(1000);
-        second.record(1000);
-        first.hand_to(&second, true);
-        second.hand_to(&third, false);
-        assert!(third.has_all_of(&second) && !third.has_all_of(&first));
-        assert_eq!(second.hand_to(&fourth, false), 0);
-        second.hand_to(&fourth, true);
-        assert!(fourth.has_all_of(&second) && fourth.has_all_of(&first));
-    }
-
-    #[test]
-    fn what_is_kept_of_thinned_files_goes_only_to_a_steward_that_was_behind() {
-        let [mut node, abreast, behind] = [1, 2, 3].map(Node::new);
-        node.record(1000);
-        node.hand_to(&abreast, false);
-        let (own, whole) = (node.data.path().join("own"), node.file.clone());
-        node.file = whole.replace(".audit", ".kept.audit");
-        fs::rename(own.join(whole), own.join(&node.file)).unwrap();
-        assert_eq!(node.hand_to(&abreast, true), 0);
-        node.hand_to(&behind, true);
-        assert!(behind.has_all_of(&node));
-    }
-
-    #[test]
-    fn no_other_file_leaves_under_a_trails_name_and_none_is_written_through_one() {
-        let [mut node, steward] = [1, 2].map(Node::new);
-        let (key, text) = (
-            steward.data.path().join("platform.key"),
-            "secret".repeat(99),
-        );
-        fs::write(&key, &text).unwrap();
-        let own = node.data.path().join("own").join(&node.file);
-        fs::hard_link(&key, &own).unwrap();
-        assert_eq!(node.hand_to(&steward, true), 0);
-
-        fs::remove_file(own).unwrap();
-        fs::create_dir_all(steward.data.path().join("others")).unwrap();
-        fs::hard_link(&key, steward.data.path().join("others").join(&node.file)).unwrap();
-        node.record(1000);
-        node.hand_to(&steward, true);
-        assert!(steward.has_all_of(&node) && fs::read_to_string(key).unwrap() == text);
-        for name in ["../view", &format!("../{}", node.file), "../a-b.key.audit"] {
-            let piece = Piece {
-                name: name.into(),
-                offset: 0,
-                bytes: vec![1].into(),
-            };
-            assert!(steward.outbox.handed.take(&[piece], None).is_err());
+        let Some(mut file) = if_found(folder.open().and_then(|it| parsed.open_in(&it)))? else {
+            // It was thinned since, so there is a new file to list.
+            steward.has_worked |= is_own;
+            return Ok(());
+        };
+        // † A hard link may lead to the platform's key, and another host would get it.
+        if parsed.start_of(&file)?.is_none() {
+            if lacking.is_some() && begins_a_trail(&mut file, parsed)? {
+                return Err(io::Error::other(format!("the start of {name} is damaged")));
+            }
+            self.foreign.insert(name.into(), bytes);
+            return Ok(());
         }
+        let purpose = match is_refill {
+            true => Purpose::Refill,
+            false => Purpose::Append,
+        };
+        load.add_bytes(name, &file, damaged, Purpose::Mend)?;
+        load.add_bytes(name, &file, lacking, purpose)?;
+        load.add_checks(name, &file, unchecked)
     }
 
-    #[test]
-    fn copies_take_a_quarter_of_the_room_at_most_and_the_oldest_go_first() {
-        let [mut old, mut new, steward] = [1, 2, 3].map(Node::new);
-        for node in [&mut old, &mut new] {
-            node.record(1 << 20);
-            node.hand_to(&steward, false);
+    /// The authentic batches in a file of this node's own.
+    fn sound_parts(&self, name: &str, keys: &[AuditKey]) -> io::Result<RangeSet<u64>> {
+        let mut sound = RangeSet::new();
+        if let Some(name) = Name::parse(name.as_ref()).filter(|it| it.node == self.node) {
+            for batch in Batches::new(name.open_in(&self.own.open()?)?, name, keys) {
+                let (offset, batch) = batch?;
+                sound.extend(batch.map(|it| offset..offset + it.bytes));
+            }
         }
-        let others = steward.data.path().join("others");
-        let take = |free| Handed::new(Subfolder::at(&others).unwrap()).take(&[], Some(free));
-        assert!(take(8 << 20).is_ok() && take(4 << 20).is_err() && steward.has_all_of(&old));
-        let file = fs::File::open(others.join(&old.file)).unwrap();
-        file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
-        assert!(take(4 << 20).is_ok() && !steward.has_all_of(&old) && steward.has_all_of(&new));
+        Ok(sound)
     }
 }

@@ -3,6 +3,7 @@
 use std::{
     hash::{BuildHasher as _, RandomState},
     net::IpAddr,
+    ops::Range,
     sync::LazyLock,
 };
 
@@ -134,6 +135,14 @@ impl<'a> Record<'a> {
     pub fn is_copy(&self) -> bool {
         matches!(self.event, Event::Applied { .. })
             || (self.instance.is_empty() && self.write().is_some())
+    }
+
+    /// Those that a record from a block accounts for.
+    pub(crate) fn versions(&self) -> Range<u64> {
+        match self.event {
+            Event::Applied { after, through, .. } => after + 1..through + 1,
+            _ => 0..0,
+        }
     }
 
     pub(crate) fn account(&self) -> Account {

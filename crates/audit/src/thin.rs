@@ -2,13 +2,13 @@
 //!
 //! † Only an account that has more than all those that lose nothing loses records, and then its oldest.
 
-use std::{collections::HashMap, io};
+use std::{collections::HashMap, io, sync::Arc};
 
 use kedge_core::{audit::AuditKey, ids::NodeId, wire};
 use kedge_folder::Folder;
 
 use crate::{
-    Event, Record,
+    Event, Record, Tie,
     files::{self, Batches, Name},
     kept::{Draft, Remnant, UNDATED, first_known},
     record::Account,
@@ -24,6 +24,7 @@ pub struct Room {
 pub struct Thinner {
     node: NodeId,
     room: Room,
+    tie: Arc<Tie>,
     /// Of files that no longer grow. `None` for one that this node cannot show to be its own.
     surveys: HashMap<Name, Option<Survey>>,
 }
@@ -46,10 +47,11 @@ impl Default for Room {
 }
 
 impl Thinner {
-    pub fn new(node: NodeId, room: Room) -> Self {
+    pub fn new(node: NodeId, room: Room, tie: Arc<Tie>) -> Self {
         Self {
             node,
             room,
+            tie,
             surveys: HashMap::new(),
         }
     }
@@ -99,7 +101,7 @@ impl Thinner {
             let is_due = is_scrap || survey.parts.keys().any(|it| excess.contains_key(it));
             let is_full = |draft: &Draft| draft.bytes >= self.room.file_bytes / 2;
             if let Some(done) = open.take_if(|(draft, _)| !is_due || is_full(draft)) {
-                replace(folder, done)?;
+                self.replace(folder, done)?;
             }
             if !is_due {
                 continue;
@@ -126,7 +128,17 @@ impl Thinner {
             })?;
             sources.push(*name);
         }
-        open.map_or(Ok(()), |done| replace(folder, done))
+        open.map_or(Ok(()), |done| self.replace(folder, done))
+    }
+
+    /// A crash in between leaves records twice, and a reader takes each once.
+    fn replace(&self, folder: &Folder, (draft, sources): (Draft<'_>, Vec<Name>)) -> io::Result<()> {
+        draft.finish()?;
+        (sources.iter()).try_for_each(|it| folder.remove(&it.to_string()))?;
+        if let Some(thinned) = &mut *self.tie.thinned.lock() {
+            thinned.extend(sources);
+        }
+        Ok(())
     }
 }
 
@@ -183,12 +195,6 @@ pub fn each_remnant(
         remnant.map_or(Ok(()), &mut each)?;
     }
     Ok(())
-}
-
-/// A crash in between leaves records twice, and a reader takes each once.
-fn replace(folder: &Folder, (draft, sources): (Draft<'_>, Vec<Name>)) -> io::Result<()> {
-    draft.finish()?;
-    (sources.iter()).try_for_each(|it| folder.remove(&it.to_string()))
 }
 
 fn weight(record: &Record<'_>) -> f64 {

@@ -32,6 +32,7 @@ const ROOM: Room = Room {
 struct Node {
     predecessor: Option<AuditHead>,
     deposits: Arc<Mutex<Vec<Signed<Deposit>>>>,
+    later_keys: Arc<Mutex<Vec<SecretKey>>>,
     past: Mutex<Option<Vec<Block>>>,
     head: Arc<Mutex<Option<AuditHead>>>,
 }
@@ -42,7 +43,9 @@ impl Owner for Node {
     }
 
     fn keys(&self) -> Vec<AuditKey> {
-        AuditKey::all(&[SecretKey::from_bytes([2; 32])]).collect()
+        let mut keys = vec![SecretKey::from_bytes([2; 32])];
+        keys.extend(self.later_keys.lock().unwrap().clone());
+        AuditKey::all(&keys).collect()
     }
 
     fn deposits(&self) -> Arc<Vec<Signed<Deposit>>> {
@@ -472,4 +475,53 @@ fn a_deposit_that_comes_in_mid_file_is_stored_with_the_next_batch() {
     let mut files = Folder::default();
     files.add(folder.path()).unwrap();
     assert_eq!(files.deposits, [deposit]);
+}
+
+#[test]
+fn a_trail_has_only_the_writes_that_its_steward_has_not_recorded() {
+    let ([own, other], blocks) = ([(); 2].map(|()| TempDir::new().unwrap()), blocks(3, true));
+    let [trail, steward] = [&own, &other].map(|it| start(it, Node::default()));
+    trail.tie().set_withholding(true);
+    blocks[..2].iter().for_each(|it| steward.applied(it));
+    until(|| {
+        steward
+            .tie()
+            .recorded()
+            .last()
+            .is_some_and(|it| it.end == 5)
+    });
+    trail.tie().note_vouched(steward.tie().recorded());
+    blocks.iter().for_each(|it| trail.applied(it));
+    until(|| trail.tie().awaits_a_steward() || trail.records() > 0);
+    trail.close();
+    until(|| trail.is_closed());
+    let versions = |folder: &TempDir| {
+        let mut versions = Vec::new();
+        read(&[folder.path()], &[], |it| {
+            versions.extend(it.write().map(|it| it.2))
+        });
+        versions
+    };
+    assert_eq!(versions(&other), [2, 4]);
+    assert_eq!(versions(&own), [6]);
+}
+
+#[test]
+fn a_closed_trail_begins_no_chain_for_a_new_key() {
+    let (folder, mut node) = (TempDir::new().unwrap(), Node::default());
+    node.predecessor = Some(AuditHead {
+        chain: Default::default(),
+        batches: 2,
+        records: 7,
+        hash: Default::default(),
+    });
+    let (head, keys) = (node.head.clone(), node.later_keys.clone());
+    let trail = start(&folder, node);
+    until(|| head.lock().unwrap().is_some());
+    close(&trail, 0);
+    let last = *head.lock().unwrap();
+    keys.lock().unwrap().push(SecretKey::from_bytes([3; 32]));
+    // Three of the sealer's turns.
+    std::thread::sleep(Duration::from_millis(750));
+    assert_eq!(*head.lock().unwrap(), last);
 }

@@ -73,40 +73,6 @@ impl AuditKey {
     }
 }
 
-/// From format 7, between a node whose disk may go with it and the member that keeps a copy of its trail.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum Handover {
-    Pieces {
-        id: u64,
-        /// The sender has found no member that is not [passing](Declined::Passing).
-        insists: bool,
-        pieces: Vec<Piece>,
-    },
-    /// How much of each piece's file the steward's disk has.
-    Held {
-        id: u64,
-        held: Result<Vec<u64>, Declined>,
-    },
-}
-
-/// Of a trail's file, still sealed.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Piece {
-    pub name: String,
-    pub offset: u64,
-    pub bytes: bytes::Bytes,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Declined {
-    /// Its own disk may go too.
-    Passing,
-    Stopping,
-    /// It knows of no slot of the sender's.
-    Stranger,
-    Disk,
-}
-
 /// Who made a write. It travels in the write's own block, so that the write cannot be
 /// acknowledged, or survive, without it.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

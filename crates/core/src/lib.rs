@@ -8,7 +8,7 @@
 //! | Keys | [`derive`](mod@derive), [`genesis`], [`generations`], [`named`], [`crypto`] |
 //! | Who may take part | [`trust`], [`attest`], [`custody`], [`policy`], [`view`], [`seats`], [`dropping`], [`witnesses`] |
 //! | The data | [`write`](mod@write), [`revise`], [`stages`], [`query`], [`log`], [`carry`] |
-//! | A node and the registry | [`session`], [`proof`], [`status`], [`audit`] |
+//! | A node and the registry | [`session`], [`proof`], [`status`], [`audit`], [`stewards`] |
 //! | A client and a node | [`frames`], [`lease`], [`beacon`], [`bearer`], [`limits`], [`error`] |
 //! | Names, time and encoding | [`ids`], [`clock`], [`timing`], [`wire`], [`format`](mod@format), [`frozen`] |
 
@@ -54,6 +54,7 @@ pub mod seats;
 pub mod session;
 pub mod stages;
 pub mod status;
+pub mod stewards;
 pub mod timing;
 mod tls;
 pub mod trace;

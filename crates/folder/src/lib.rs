@@ -165,6 +165,11 @@ pub fn open_file(path: &Path) -> io::Result<File> {
     Folder::open(parent)?.file(name)
 }
 
+/// So that the next read comes from the disk, of all but what is yet to be written.
+pub fn forget_cached(file: &File) -> io::Result<()> {
+    Ok(fs::fadvise(file, 0, None, fs::Advice::DontNeed)?)
+}
+
 /// A path's folder and its last part.
 pub fn split(path: &Path) -> io::Result<(&Path, &str)> {
     let parent = path.parent().filter(|it| !it.as_os_str().is_empty());

@@ -206,6 +206,10 @@ impl Front {
         self.service.close_trail().await;
     }
 
+    pub fn trail_tie(&self) -> Arc<kedge_service::Tie> {
+        self.service.trail_tie()
+    }
+
     /// After [`Self::drain`]: the room that the audit trail still needs on the disk, unless it is written.
     pub fn trail_needs(&self) -> Option<u64> {
         self.service.trail_needs()

@@ -335,6 +335,62 @@ fn a_returned_leavers_last_reads_are_exported_although_the_registry_missed_them(
     assert_eq!(reads(&lines), once.into());
 }
 
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).into_iter().flatten();
+    entries.map(|it| it.unwrap().path()).collect()
+}
+
+#[test]
+fn a_leaver_hands_over_what_its_steward_has_lost_but_not_the_writes_that_it_has_recorded() {
+    let (cluster, mut lines) = (Cluster::start(), Vec::new());
+    let [mut spare] = spares(&cluster);
+    read(&spare.curl, "early");
+    let writes = (0..100).map(|it| json!({"name": format!("{it:0300}"), "value": "eA=="}));
+    let writes = json!({"writes": Value::from_iter(writes)}).to_string();
+    let curl = cluster.curl("demo", 0);
+    wait_until("a write", || {
+        let json = ["Content-Type: application/json"];
+        (curl.request("POST", "/v1/write", &json, writes.as_bytes())).status == 200
+    });
+    wait_until("an export of both", || {
+        export(&cluster, &mut lines);
+        nodes_of(&lines, "put").len() >= 100 && !reads(&lines).is_empty()
+    });
+    let bytes = |it: &PathBuf| fs::metadata(it).unwrap().len();
+    let own = files_in(&spare.folder.join("data/audit"));
+    assert!(own.iter().map(bytes).sum::<u64>() < 10_000);
+
+    for steward in &cluster.manifest.nodes {
+        for copy in files_in(&steward.data.join("audit-of-others")) {
+            let mut spoilt = fs::read(&copy).unwrap();
+            spoilt.iter_mut().skip(130).for_each(|it| *it ^= 1);
+            fs::write(copy, spoilt).unwrap();
+        }
+    }
+    assert!(spare.process.stop(Signal::TERM).success());
+    fs::remove_dir_all(&spare.folder).unwrap();
+    fs::remove_file(cluster.path("cursor")).unwrap();
+    lines.clear();
+    wait_until("every node's trail", || export(&cluster, &mut lines) != 5);
+    assert_eq!(reads(&lines), [("early", 1)].into());
+}
+
+#[test]
+fn a_node_that_no_steward_has_relieved_exits_with_1_although_it_stays_a_member() {
+    let mut cluster = Cluster::start();
+    let [mut spare] = spares(&cluster);
+    read(&spare.curl, "only-here");
+    (cluster.manifest.nodes.clone().iter()).for_each(|it| cluster.kill(it));
+    signal(spare.process.pid(), Signal::TERM);
+    let stopped = wait_for("its stop", || {
+        let exit = spare.process.exit();
+        exit.is_none()
+            .then(|| signal(spare.process.pid(), Signal::INT));
+        exit
+    });
+    assert_eq!(stopped.code(), Some(1));
+}
+
 #[test]
 #[should_panic(expected = "the export passes for whole")]
 fn known_issue_an_emptied_registry_forgets_a_revoked_nodes_trail() {

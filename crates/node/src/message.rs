@@ -156,7 +156,7 @@ pub enum Message {
         loan: Box<Loan>,
     },
     /// From format 7. It is for the audit trail's threads, and never reaches the protocol.
-    Trail(kedge_core::audit::Handover),
+    Trail(kedge_core::stewards::Handover),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

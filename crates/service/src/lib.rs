@@ -39,7 +39,7 @@ pub use client::{
     refuges,
 };
 pub use host::{Host, ThisMachine};
-pub use kedge_audit::Subfolder;
+pub use kedge_audit::{Subfolder, Tie};
 pub use lane::Lane;
 pub use metrics::Op;
 pub use rounds::Leasing;

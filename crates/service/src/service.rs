@@ -181,6 +181,11 @@ impl Service {
         }
     }
 
+    /// A simulator's is tied to nothing.
+    pub fn trail_tie(&self) -> Arc<kedge_audit::Tie> {
+        self.trail.as_ref().map(Trail::tie).unwrap_or_default()
+    }
+
     /// After [`Self::close_trail`]: the room that its records still need on the disk, unless all are there.
     pub fn trail_needs(&self) -> Option<u64> {
         let trail = self.trail.as_ref()?;

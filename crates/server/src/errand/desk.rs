@@ -4,7 +4,7 @@ use std::{
     collections::HashMap,
     sync::{Arc, OnceLock, mpsc},
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use kedge_audit::{Handed, Past, Unseen};
@@ -124,7 +124,10 @@ impl Desk {
         let one_by_one =
             |pieces: Unseen| Box::new(pieces.map(move |it| it.map_err(failed))) as Answer;
         match *errand {
-            Errand::HandedTrails => Ok(Some(in_pieces(&self.handed.nodes().map_err(failed)?))),
+            Errand::HandedTrails => {
+                self.handed.note_export(SystemTime::now());
+                Ok(Some(in_pieces(&self.handed.nodes().map_err(failed)?)))
+            }
             Errand::HandedTrail(node, ref seen) => {
                 let pieces = Unseen::of_copy(&self.handed, node, seen.clone());
                 Ok(Some(one_by_one(pieces.map_err(failed)?)))

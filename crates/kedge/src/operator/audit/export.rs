@@ -6,6 +6,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::File,
     io::{self, BufWriter, StdoutLock, Write},
+    ops::RangeInclusive,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     thread,
@@ -41,6 +42,8 @@ use crate::{
 /// A node reports a head before its disk has the batch.
 const DISK_PATIENCE: Duration = Duration::from_secs(10);
 const DISK_PAUSE: Duration = Duration::from_millis(500);
+/// From when a node hears that its steward lacks a write's record until its own disk has that.
+const RECORDED_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct Export {
@@ -158,18 +161,18 @@ impl Export {
         let mut fetcher = Fetcher::new(operator, &registry, &members);
         trails.extend(fetcher.trails_besides(&trails)?);
         let written_by = Instant::now() + DISK_PATIENCE;
-        for trail in trails {
+        for trail in &trails {
             if trail.ended_ms.is_some_and(|it| it < run.since_ms) {
                 (run.cursor.cut).extend(trail.heads.iter().map(|it| (it.chain, it.records)));
             }
             let member = members.nodes.iter().find(|it| it.node == trail.node);
             let why = match member {
-                Some(it) => run.of_member((&registry, &mut fetcher), it, &trail, written_by)?,
+                Some(it) => run.of_member((&registry, &mut fetcher), it, trail, written_by)?,
                 None => None,
             };
             let why = match member.is_some() && why.is_none() {
                 true => None,
-                false => run.of_absent((&registry, &mut fetcher), &trail, &members, why)?,
+                false => run.of_absent((&registry, &mut fetcher), trail, &members, why)?,
             };
             if let Some(why) = &why {
                 eprintln!(
@@ -181,12 +184,12 @@ impl Export {
             }
             run.note_silence(trail.node, why.as_deref(), &members)?;
             if member.is_none() && why.is_none() {
-                run.note_departure(&trail, &members)?;
+                run.note_departure(trail, &members)?;
             }
             run.save(self.cursor.as_deref())?;
         }
         if silent.is_empty() {
-            run.unrecorded_writes()?;
+            run.unrecorded_writes((&registry, &mut fetcher), &members, &trails)?;
         }
         // The registry may have started cold meanwhile, and the last versions be of its new branch.
         if let Ok(now) = registry.members()
@@ -567,9 +570,29 @@ impl Run {
         is_new
     }
 
-    fn unrecorded_writes(&mut self) -> Result<()> {
+    fn unrecorded_writes(
+        &mut self,
+        (registry, fetcher): (&Registry, &mut Fetcher<'_>),
+        members: &Members,
+        trails: &[Trail],
+    ) -> Result<()> {
         let reported = self.cursor.unrecorded;
-        for gap in Vec::from_iter(self.cursor.writes.gaps().filter(|it| *it.end() > reported)) {
+        let last = self.cursor.writes.gaps().last().map(|it| *it.end());
+        let Some(last) = last.filter(|it| *it > reported) else {
+            return Ok(());
+        };
+        // A trail that was read late can have later writes, without those that its steward recorded meanwhile.
+        thread::sleep(RECORDED_WITHIN);
+        for trail in trails {
+            if let Some(member) = members.nodes.iter().find(|it| it.node == trail.node) {
+                let now = Instant::now();
+                if (self.of_member((registry, fetcher), member, trail, now)?).is_some() {
+                    return Ok(());
+                }
+            }
+        }
+        let is_due = |it: &RangeInclusive<u64>| *it.end() > reported && *it.start() <= last;
+        for gap in Vec::from_iter(self.cursor.writes.gaps().filter(is_due)) {
             let (first, last) = gap.into_inner();
             self.cursor.unrecorded = last;
             self.gap(json!({"detail": format!("versions {first} to {last} have no record from a block")}))?;
