@@ -117,6 +117,8 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Date"}
         - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/KedgeHeight"}
+        - {$ref: "#/components/parameters/KedgeSeries"}
       requestBody:
         required: true
         content:
@@ -239,6 +241,8 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Date"}
         - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/KedgeHeight"}
+        - {$ref: "#/components/parameters/KedgeSeries"}
         - {name: ttl, in: query, description: Its lifetime in seconds, schema: {type: integer, minimum: 1, maximum: 4294967295}}
       requestBody:
         description: Up to 65,536 bytes, stored as they are
@@ -266,6 +270,8 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Date"}
         - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/KedgeHeight"}
+        - {$ref: "#/components/parameters/KedgeSeries"}
       responses:
         "200":
           description: A majority of nodes have stored the delete
@@ -384,6 +390,8 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Date"}
         - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/KedgeHeight"}
+        - {$ref: "#/components/parameters/KedgeSeries"}
       requestBody:
         required: true
         content:
@@ -548,6 +556,16 @@ components:
       in: header
       description: Now, in Unix seconds by the client's clock. With it, only a connection's first derive, encryption or write waits for the registry to confirm the node. It also stands in for a missing `Date`, and tells the time of a repeated write's present attempt
       schema: {type: integer, minimum: 0, maximum: 4294967295}
+    KedgeHeight:
+      name: Kedge-Height
+      in: header
+      description: As a key node's answer to a write or to the status gave it in the last 10 s. A write that the network holds then undoes nothing that follows its repeat
+      schema: {type: integer, minimum: 0}
+    KedgeSeries:
+      name: Kedge-Series
+      in: header
+      description: As the 429 of this write's last attempt gave it
+      schema: {type: integer, minimum: 0}
     IdempotencyKey:
       name: Idempotency-Key
       in: header

@@ -15,7 +15,7 @@ A direct Python client remembers the idempotency key of each write in doubt. Bef
 | Date it by its connection's last answer | Every plain client with two connections would get 429 when it goes back to a value |
 | Have nodes tell a height, which Python sends back | It changes the HTTP interface. It is the way to end what is left |
 
-**What is left.** A new direct Python client, as after the program's restart, does not know the old key. That is a known issue.
+**What is left.** A new direct Python client, as after the program's restart, does not know the old key. [A later fix](a-plain-write-was-born-too-late.md) ends that.
 
 **Cost.** No format. The sequencer hashes each library write once more, and keeps about 40 bytes for it as long as its receipt. The effect on the highest rate was not measured. A library write that goes back to a value of the last 2 s takes two more round trips, as a lock that is taken and freed with the same value does. After a write in doubt, Python's next to that name takes one more.
 

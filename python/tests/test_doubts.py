@@ -14,7 +14,7 @@ def held(client, call):
     def hold(transport, server, limit, request):
         if request.method == "GET":
             return attempt(transport, server, limit, request)
-        caught.append(request)
+        caught.append((server, request))
         raise kedge.OutcomeUnknown("it is held")
 
     client.list("-")
@@ -24,8 +24,9 @@ def held(client, call):
         call()
 
     def deliver():
-        with suppress(kedge.Conflict):
-            client._transport.request(*caught[0])
+        server, request = caught[0]
+        with suppress(kedge.Conflict, kedge.Unavailable):
+            client._transport._attempt(server, client._transport._limit(5), request)
 
     return deliver
 
@@ -83,11 +84,30 @@ def test_no_write_to_its_name_is_sent_until_it_has_ended(direct, folder, monkeyp
     assert sent and b"new" not in sent
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_known_issue_a_new_direct_client_does_not_stop_a_held_write(direct, folder):
-    deliver = held(direct, lambda: direct.put(folder, "old"))
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda client, name: client.put(name, "old"),
+        lambda client, name: client.delete(name),
+        lambda client, name: client.write([kedge.Put(name, "old")]),
+    ],
+    ids=["put", "delete", "write"],
+)
+def test_a_new_clients_repeat_stops_it_too(direct, folder, call):
+    direct.put(folder, "first")
+    deliver = held(direct, lambda: call(direct, folder))
     restarted = kedge.Client(direct._transport)
-    restarted.put(folder, "old")
+    call(restarted, folder)
     restarted.put(folder, "new")
     deliver()
     assert direct.get(folder).text == "new"
+
+
+def test_a_write_that_is_taken_for_a_held_one_is_sent_anew(direct, folder):
+    direct.put(folder, "first")
+    birth = direct._transport._birth
+    direct.put(folder, "on")
+    direct.put(folder, "off")
+    direct._transport._birth = birth
+    version = direct.put(folder, "on")
+    assert direct.get(folder) == kedge.Secret(b"on", version)

@@ -6,6 +6,7 @@
 //! [`PendingWrite::with_value`]; answer with a function of [`render`]. [`listen`] runs connections.
 
 pub mod app;
+pub mod birth;
 mod body;
 mod conditions;
 mod connection;

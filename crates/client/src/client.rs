@@ -500,7 +500,7 @@ impl Error {
     /// See [`Outcome::Overtaken`]. It is a sequencer's refusal, so no attempt under that write's id applies.
     #[doc(hidden)]
     pub fn is_overtaken(&self) -> bool {
-        (Outcome::Overtaken.into_result()).is_err_and(|it| it.message == self.message)
+        Outcome::says_overtaken(&self.message)
     }
 }
 

@@ -225,6 +225,13 @@ pub struct WriteId {
     pub series: Option<u64>,
 }
 
+/// What a plain client tells of its write's [`WriteId`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Birth {
+    pub height: u64,
+    pub series: Option<u64>,
+}
+
 impl WriteId {
     /// A nonce that starts with these bytes goes on with the writer's clock, in seconds.
     const TIMED: [u8; 5] = *b"\xffTime";
@@ -338,6 +345,13 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    /// Whether an error with this message is that of [`Self::Overtaken`].
+    pub fn says_overtaken(message: &str) -> bool {
+        Self::Overtaken
+            .into_result()
+            .is_err_and(|it| it.message == message)
+    }
+
     pub fn added(self) -> Option<Added> {
         match self {
             Self::Added { added, .. } => Some(added),

@@ -6,14 +6,14 @@ use bytes::Bytes;
 use hyper::{Method, header::RETRY_AFTER, http::request::Parts};
 use kedge_api::{
     Body, BodyReader, DeriveJson, KeyCall, KeyRoute, MAX_DERIVE_BODY_BYTES, Rejection, Response,
-    Route, app, render, stamp, trace,
+    Route, app, birth, render, stamp, trace,
 };
 use kedge_core::{
     derive::DeriveRequest,
     error::{Code, Error},
     query::{Found, Query, Values},
     trace::RequestId,
-    write::{Action, Outcome, Write},
+    write::{Action, Birth, Outcome, Write},
 };
 use kedge_service::{Answer, Call, Client, Held, Op, Request, Unread, Watch, Writing};
 use tokio::{sync::mpsc, time::timeout};
@@ -44,6 +44,7 @@ pub struct Exchange<'a> {
     /// `None` for a derive. Thousands wait for each round, and must still be in the cache when it comes.
     route: Option<Box<Result<Route, Rejection>>>,
     pub id: Option<RequestId>,
+    birth: Option<Box<Birth>>,
 }
 
 /// The part of an answer that a request of its kind always gets.
@@ -71,6 +72,9 @@ impl<'a> Exchange<'a> {
                 let date_ms = stamp::date_ms(&head.headers).map_err(Rejection::Error)?;
                 exchange.call = exchange.call.dated(date_ms);
                 is_meant.map_err(Rejection::Error)?;
+                exchange.birth = birth::of(&head.headers)
+                    .map_err(Rejection::Error)?
+                    .map(Box::new);
                 Ok(route)
             });
             exchange.is_head = head.method == Method::HEAD;
@@ -88,6 +92,7 @@ impl<'a> Exchange<'a> {
             is_head: false,
             is_held_back: false,
             route: None,
+            birth: None,
             id,
         }
     }
@@ -157,6 +162,7 @@ impl<'a> Exchange<'a> {
             write,
             body,
             id: None,
+            birth: self.birth.as_deref().copied(),
             held,
         });
         Ok(part_of!(self.ask(request).await?, Answer::Written(outcome) => outcome))
@@ -206,7 +212,16 @@ impl<'a> Exchange<'a> {
             }
             Ok(render::of_app(response, self.client.caller.app.as_str()))
         });
-        waiting.count(answer)
+        let is_overtaken = (answer.as_ref()).is_err_and(|it| Outcome::says_overtaken(&it.message));
+        let mut response = waiting.count(answer);
+        if matches!(op, Op::Put | Op::Delete | Op::Status)
+            && let Some(height) = self.client.birth_height()
+        {
+            let series = self.birth.as_ref().and_then(|it| it.series);
+            let series = is_overtaken.then(|| series.unwrap_or_else(rand::random));
+            birth::tell(response.headers_mut(), Birth { height, series });
+        }
+        response
     }
 
     fn wait_for(&self, op: Op) -> Waiting<'_> {

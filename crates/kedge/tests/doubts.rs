@@ -543,3 +543,15 @@ fn a_write_that_was_overtaken_twice_gets_the_lock_before_one_that_came_meanwhile
         }
     });
 }
+
+#[test]
+fn a_plain_write_that_tells_its_birth_undoes_nothing_after_its_repeat() {
+    let cluster = Cluster::start();
+    let node = cluster.curl("demo", 0);
+    let status = node.request("GET", "/v1/status", &[], b"");
+    let birth = format!("Kedge-Height: {}", status.json()["height"]);
+    let put = |value: &str| node.request("PUT", "/v1/secrets/db", &[&birth], value.as_bytes());
+    assert_eq!([put("old").status, put("new").status], [200; 2]);
+    assert_eq!(put("old").status, 429);
+    assert_eq!(node.get("db").ok(), "new");
+}

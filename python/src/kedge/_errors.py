@@ -1,6 +1,8 @@
 """One exception for each thing that a caller can do about a failure."""
 
 import json
+from collections.abc import Mapping
+from types import MappingProxyType
 from typing import Self
 
 
@@ -11,6 +13,8 @@ class KedgeError(Exception):
     reason: str | None = None
     # The seconds in its `Retry-After`.
     retry_after: int | None = None
+    # The headers that a key node wants with the write's next attempt.
+    birth: Mapping[str, str] = MappingProxyType({})
 
     def because(self, reason: str | None) -> Self:
         self.reason = reason

@@ -63,6 +63,8 @@ _PAUSE = 0.01
 _LONGEST_PAUSE = 0.5
 # A node's clock may end a certificate so much sooner.
 _EARLY_END = 2.0
+# Nodes forget older writes, and with them whether one is a repeat.
+_BIRTH_LASTS = 10.0
 # Far more than any names take. A server hangs up on a head of over 16 KiB.
 _LONGEST_TARGET = 8192
 _REFUSED_CERTIFICATE = (
@@ -85,6 +87,9 @@ class Request(NamedTuple):
     target: str
     body: bytes | None = None
     headers: Mapping[str, str] | None = None
+
+    def adding(self, headers: Mapping[str, str]) -> "Request":
+        return self._replace(headers={**(self.headers or {}), **headers})
 
 
 class Directory(Protocol):
@@ -128,6 +133,8 @@ class Transport:
         self._files = files
         # As the last answer named it. Empty at servers before release 0.6.0, which name none.
         self.app: str | None = None
+        # When a node last told the log's height, and the header that says it back. An agent tells none.
+        self._birth: tuple[float, Mapping[str, str]] = (-math.inf, {})
         self._servers = Servers(urls)
         self._dialer = dialer
         self._headers = headers
@@ -176,24 +183,51 @@ class Transport:
 
         def attempt(server: Server, limit: Limit) -> Answer:
             nonlocal app, in_doubt
-            if app is None:
-                app = self.app = self._app_at(server, limit)
+            is_stale = time.monotonic() > self._birth[0] + _BIRTH_LASTS
+            if app is None or (self.is_direct and is_stale):
+                present = self._app_at(server, limit)
+                if app is None:
+                    app = self.app = present
             if in_doubt and not app and self._certificate() is not first:
                 raise Forbidden("the new certificate may be another app's")
-            repeat = write._replace(headers={**(write.headers or {}), **_only_for(app)})
+            repeat = write.adding(_only_for(app))
             try:
-                return self._attempt(server, limit, repeat if in_doubt else write)
+                return self._born(server, limit, repeat if in_doubt else write)
             except OutcomeUnknown:
                 in_doubt = True
                 raise
 
         return attempt
 
+    def _born(self, server: Server, limit: Limit, write: Request) -> Answer:
+        """With a height from before it is sent, a write that the network holds can't undo what follows its repeat."""
+        birth = self._birth[1]
+        while True:
+            try:
+                answer = self._attempt(server, limit, write.adding(birth))
+            except KedgeError as error:
+                self._note_birth(error.birth)
+                # It was taken for a held one, but this caller still waits.
+                if (
+                    "Kedge-Series" not in error.birth
+                    or time.monotonic() > limit.deadline
+                ):
+                    raise
+                birth = error.birth
+            else:
+                self._note_birth(_birth_in(answer[0]))
+                return answer
+
+    def _note_birth(self, told: Mapping[str, str]) -> None:
+        if height := told.get("Kedge-Height"):
+            self._birth = time.monotonic(), {"Kedge-Height": height}
+
     def _app_at(self, server: Server, limit: Limit) -> str:
         try:
             answer, _ = self._attempt(server, limit, Request("GET", "/v1/status"))
         except OutcomeUnknown as error:
             raise Unavailable(str(error)) from None
+        self._birth = time.monotonic(), _birth_in(answer)
         return answer.headers.get("Kedge-App", "")
 
     def _certificate(self) -> ssl.SSLContext | None:
@@ -482,9 +516,9 @@ class Transport:
     ) -> KedgeError:
         self._servers.learn(response.headers.get("Link", ""))
         error = parse_error(content)
-        if (asked := response.headers.get("Retry-After", "")).isdecimal() and may_pass(
-            error
-        ):
+        error.birth = _birth_in(response)
+        asked = response.headers.get("Retry-After", "")
+        if asked.isdecimal() and may_pass(error) and "Kedge-Series" not in error.birth:
             error.retry_after = int(asked)
             server.past_rate_until[kind] = time.monotonic() + int(asked)
         if error.reason == "reconnect":
@@ -526,6 +560,11 @@ def _is_usable(connection: HTTPConnection, process: Process) -> bool:
     """Not with a replaced certificate, nor after a fork, when each line would go to only one of the two."""
     is_outdated = isinstance(connection, Connection) and connection.is_outdated()
     return process == this_process() and not is_outdated
+
+
+def _birth_in(response: HTTPResponse) -> dict[str, str]:
+    names = ("Kedge-Height", "Kedge-Series")
+    return {it: value for it in names if (value := response.headers.get(it))}
 
 
 def _only_for(app: str | None) -> dict[str, str]:

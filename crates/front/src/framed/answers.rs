@@ -508,6 +508,7 @@ impl<'a> Answers<'a> {
                     write,
                     body,
                     id,
+                    birth: None,
                     held,
                 };
                 self.push(asked, client.answer(service::Request::write(writing), call));

@@ -1,13 +1,14 @@
 //! Writes: judged here before their value is read, and for good by the sequencer, in the log's order.
 
-use std::pin::Pin;
+use std::{pin::Pin, sync::atomic::Ordering::Relaxed};
 
 use kedge_core::{
     audit::Verb,
     error::{Code, Error},
+    format::Format,
     named::KeyChange,
     trace::Phase,
-    write::{Action, Outcome, Write, WriteId},
+    write::{Action, Birth, Outcome, Write, WriteId},
 };
 
 use super::{Client, Order};
@@ -25,6 +26,8 @@ pub struct Writing<'a> {
     pub body: Option<Unread<'a, Action>>,
     /// The library's, under which it repeats the write. A plain client has none.
     pub id: Option<WriteId>,
+    /// A plain client's, if it tells one.
+    pub birth: Option<Birth>,
     /// The write's memory, which stays taken until its outcome even if the client leaves.
     pub held: Held,
 }
@@ -82,14 +85,27 @@ impl Client {
         };
 
         let Writing {
-            write, id, held, ..
+            write,
+            id,
+            birth,
+            held,
+            ..
         } = *unsent.take().expect("it is sent once");
+        let attempt_ms = call.stamp.map(|seconds| 1000 * u64::from(seconds));
+        // † Born only now, one that the network has held would seem to be later than its repeat.
+        let told = birth.filter(|_| self.birth_height().is_some());
+        let id = id.or(told.map(|Birth { height, series }| WriteId {
+            may_be_repeated: true,
+            call: write.intent(),
+            series,
+            ..WriteId::new(height, clock_ms, &mut rand::rng()).attempted_at(attempt_ms)
+        }));
         let mut write = self.gate().take_write(write)?;
         if let Some(generated) = generated {
             write.bring(generated);
         }
         write.clock_ms = clock_ms;
-        write.attempt_ms = call.stamp.map(|seconds| 1000 * u64::from(seconds));
+        write.attempt_ms = attempt_ms;
         let caller = self.caller.clone();
         let forward = Forward {
             write,
@@ -100,6 +116,13 @@ impl Client {
             request_id: trace::request_id(),
         };
         self.lane.rounds.write(forward, call.deadline()).await
+    }
+
+    /// For a plain client's next write. Before format 8 there is none, since a far one could starve.
+    pub fn birth_height(&self) -> Option<u64> {
+        let gate = self.gate();
+        let format = gate.standing().view.as_ref()?.format;
+        (format >= Format::V8).then(|| gate.counters.applied_height.load(Relaxed))
     }
 
     fn allow_write(&self, write: &Write) -> Result<(), Error> {

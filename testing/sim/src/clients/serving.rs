@@ -187,6 +187,7 @@ async fn ask(client: &Client, sent: &Sent, call: Call, tell: &mpsc::Sender<Repor
             after: Some(*after),
         },
         Kind::Write(write) => Request::write(Writing {
+            birth: None,
             write: write.clone(),
             body: Some(Box::pin(async {
                 let _ = tell.send(Report::ReadsBody(sent.attempt));
