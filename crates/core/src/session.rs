@@ -90,6 +90,11 @@ pub enum ToRegistry {
     AwaitWitnesses(u64),
     /// At format 7, beside each [`Self::Object`] of a node that is offered no view, and so can't date its memory itself.
     ObjectSince(Mark, Service),
+    /// At format 8, with witnesses, from the sequencer: its own disk has this term's carried blocks up to that height.
+    Synced {
+        term: u64,
+        height: u64,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

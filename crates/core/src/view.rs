@@ -55,6 +55,10 @@ pub struct View {
     /// The branch that the last recovery began, unless that was before format 8. Two recoveries can begin one era.
     #[serde(with = "crate::format::since_8")]
     pub last_recovery: Option<BranchId>,
+    /// The fewest to which the members of any view of this history could shrink unawares. `None` if that is unknown, as
+    /// after a restart for which no running members vouched.
+    #[serde(with = "crate::format::since_8")]
+    pub fewest_ever: Option<u16>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +132,8 @@ pub enum Change {
     RotateKeys,
     Format(Format),
     EndTokens(Endings),
+    /// From format 8.
+    FewestEver(Option<u16>),
 }
 
 /// The registry's word that a view was its own. Nodes keep it, so that `recover` can trust them.
@@ -224,6 +230,7 @@ impl View {
             vacated: Vec::new(),
             ended_tokens: EndedTokens::default(),
             last_recovery: None,
+            fewest_ever: None,
         }
     }
 
@@ -303,6 +310,7 @@ impl View {
             Change::RotateKeys => self.key_generation += 1,
             Change::Format(format) => self.raise(format),
             Change::EndTokens(endings) => self.ended_tokens.apply(&endings),
+            Change::FewestEver(fewest) => self.fewest_ever = fewest,
         }
     }
 
@@ -358,6 +366,7 @@ impl View {
             policy_epoch: _,
             vacated: _,
             last_recovery: _,
+            fewest_ever: _,
         } = *other;
         self.raise(format);
         self.key_generation = self.key_generation.max(key_generation);

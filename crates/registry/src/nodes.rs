@@ -165,6 +165,7 @@ impl Registry {
             ToRegistry::FetchCarriedAbove(height) => self.ask(from, true, Ask::Carried(height)),
             ToRegistry::Follow => _ = self.nodes.followers.insert(from, self.now() + FOLLOW_FOR),
             ToRegistry::AwaitWitnesses(known) => self.await_witnesses(from, known),
+            ToRegistry::Synced { term, height } => self.hear_synced(from, term, height),
             ToRegistry::Links(links) => self.links(from, links),
             ToRegistry::Handover(to, message) => self.pass_on(from, to, message),
             ToRegistry::Anchor(anchor)

@@ -1,4 +1,4 @@
-//! The roll call: who must be heard before a registry that may have gone back lets anything be served.
+//! The roll call: the answers that a registry gathers for [its rule](crate::roll_rule), before it lets anything be served.
 //!
 //! Silence is not consent. A member that is off may be the only one whose disk did not go back.
 
@@ -13,7 +13,10 @@ use kedge_core::{
     view::{Slot, SlotState, View},
 };
 
-use crate::state::State;
+use crate::{
+    roll_rule::{self, Call, Occasion, Roster, Verdict},
+    state::State,
+};
 
 /// A member's word that it remembers nothing which the registry lacks.
 #[derive(Clone, Copy, Default)]
@@ -148,31 +151,26 @@ impl Roll {
     /// Whether most members have run on without storing this version, so that it was never acknowledged.
     pub fn disproves(&self, state: &State, version: u64) -> bool {
         let lacks_it = |log: Log| log.has_none_above(version.saturating_sub(1));
-        have_enough_run_on(state, |node| {
+        let verdict = on_probation(state, |node| {
             let known = self
                 .answers
                 .get(node)
                 .filter(|it| lacks_it(it.unbroken_log));
             known.map(|it| it.answer)
-        })
+        });
+        verdict.is_some_and(|it| it.is_vouched())
     }
 
-    /// Whether so many have run on that the roll call can end without the rest.
-    pub fn is_shortened(&self, state: &State) -> bool {
-        have_enough_run_on(state, |node| self.answers.get(node).map(|it| it.answer))
-    }
-
-    /// After a cold start: the members that have a say, and have not answered.
-    pub fn silent(
+    /// `None` unless the branch is on probation. One that `has_no_say` counts as if it had answered.
+    pub fn verdict(
         &self,
         state: &State,
         has_no_say: impl Fn(&NodeId, &View) -> bool,
-    ) -> Vec<NodeId> {
-        let Some(proven) = state.proven_view().filter(|_| state.is_open()) else {
-            return Vec::new();
-        };
-        unheard(proven, state, |node| {
-            (self.has_answered(node) || has_no_say(node, proven)).then(Answer::default)
+    ) -> Option<Verdict> {
+        let proven = state.proven_view().filter(|_| state.is_open())?;
+        on_probation(state, |node| {
+            let answer = self.answers.get(node).map(|it| it.answer);
+            answer.or_else(|| has_no_say(node, proven).then(Answer::default))
         })
     }
 }
@@ -189,52 +187,54 @@ fn are_most<'a>(
     2 * slots.clone().filter(|it| counts(it)).count() > slots.count()
 }
 
-fn have_enough_run_on(state: &State, answer: impl Fn(&NodeId) -> Option<Answer>) -> bool {
-    let is_after_gap = state.descent.is_after_gap;
-    (state.proven_view()).is_some_and(|it| needs_no_more(state, it, is_after_gap, answer))
+/// What a node's answer proves about the time since `view`.
+pub(crate) fn proofs(view: &View) -> impl Fn(&NodeId, Option<Answer>) -> roll_rule::Heard + use<> {
+    let seated = BTreeMap::from_iter(view.incarnations().map(|(_, slot, it)| (slot.node, it.id)));
+    move |node, answer| match answer.map(|it| it.unbroken) {
+        None => roll_rule::Heard::Nothing,
+        // † A process that had its slot in that view remembers all that it has stored since, whatever its disk says.
+        Some(Some(process)) if seated.get(node) == Some(&process) => roll_rule::Heard::RanOn,
+        Some(_) => roll_rule::Heard::Disk,
+    }
 }
 
-fn has_run_on(slot: &Slot, answer: impl Fn(&NodeId) -> Option<Answer>) -> bool {
-    // † A process that had its slot in that view remembers all that it has stored since, whatever its disk says.
-    let process = answer(&slot.node).and_then(|it| it.unbroken);
-    process.is_some() && process == slot.incarnation.as_ref().map(|it| it.id)
+fn on_probation(state: &State, answer: impl Fn(&NodeId) -> Option<Answer>) -> Option<Verdict> {
+    let occasion = match state.descent.is_after_gap {
+        true => Occasion::Gap,
+        false => Occasion::ColdStart,
+    };
+    let (proven, is_witnessed) = (state.proven_view()?, state.has_witnesses_word());
+    Some(decide(state, proven, occasion, is_witnessed, answer))
 }
 
-/// The only short cut: whether the members of `proven` that have run on would know of any write that the registry lacks.
-fn needs_no_more(
+/// Whether some member would be awaited, if the replicas restarted now and got these answers.
+pub(crate) fn would_wait(state: &State, answer: impl Fn(&NodeId) -> Option<Answer>) -> bool {
+    let is_witnessed = state.witnesses().are_in_force();
+    let verdict = decide(
+        state,
+        &state.view,
+        Occasion::ColdStart,
+        is_witnessed,
+        answer,
+    );
+    !verdict.awaited().is_empty()
+}
+
+/// The state's view is the `proven` one, with what was ordered since the doubt arose.
+fn decide(
     state: &State,
     proven: &View,
-    is_after_gap: bool,
+    occasion: Occasion,
+    has_witnesses_word: bool,
     answer: impl Fn(&NodeId) -> Option<Answer>,
-) -> bool {
-    let ran_on = members(proven).filter(|it| has_run_on(it, &answer));
-    let ran_on = BTreeSet::from_iter(ran_on.map(|it| it.node));
-    let has_run_on = |node: &NodeId| ran_on.contains(node);
-    if !are_most(members(proven), |it| has_run_on(&it.node)) {
-        return false;
-    }
-    let past = state.past(proven);
-    // † After a gap the log is whole, but the admins may have declared the group dead, and gone on with any of the others.
-    past.vouches(has_run_on) || (is_after_gap && past.rules_out_a_rival(has_run_on))
-}
-
-/// The members of `proven` that must still be heard, unless the standing excuse covers them. The state's view is that
-/// one, with what was ordered since the doubt arose.
-pub(crate) fn unheard(
-    proven: &View,
-    state: &State,
-    answer: impl Fn(&NodeId) -> Option<Answer>,
-) -> Vec<NodeId> {
-    if needs_no_more(state, proven, false, &answer) {
-        return Vec::new();
-    }
-    let view = &state.view;
-    let members = (proven.slots.iter()).filter(|(_, it)| it.state == SlotState::Member);
-    let unexcused = members.filter(|(seat, slot)| {
-        // † Or one admin could end the wait, by revoking the very node that would tell.
-        let was_revoked = proven.is_banned(slot) && view.is_banned(slot);
-        !was_revoked && !view.slots.get(seat).is_some_and(|it| it.accepts_loss)
-    });
-    let nodes = unexcused.map(|(_, it)| it.node);
-    nodes.filter(|it| answer(it).is_none()).collect()
+) -> Verdict {
+    let call = Call {
+        occasion,
+        roster: &Roster::as_ordered_since(proven, &state.view),
+        past: &state.past(proven),
+        has_witnesses_word,
+        excuses_absent: state.view.policy.excuses_absent,
+    };
+    let proof = proofs(proven);
+    call.decide(|node| proof(node, answer(node)))
 }

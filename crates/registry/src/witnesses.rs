@@ -103,6 +103,13 @@ impl Registry {
         }
     }
 
+    pub(crate) fn hear_synced(&mut self, from: IncarnationId, term: u64, height: u64) {
+        if self.state().is_sequencer(from, term) {
+            self.witnessing.forecast.note_synced(term, height);
+            self.tell_witnesses_the_news();
+        }
+    }
+
     /// † A recovery needs the note's admins, whose own profiles may not know of their office yet.
     fn remember_noted_admins(&mut self, id: &WitnessId) {
         let known = [&self.desk.remembered, &self.view().policy.successions];

@@ -1,8 +1,8 @@
 //! Small models of Kedge's protocols, explored completely with stateright.
 //!
 //! Each model takes a set of [`Rules`] that can be switched off. A [`Case`] is a model at one size with the result
-//! that it must give: no violation with every rule on, or a counterexample with one rule off. The models share no
-//! code with the product. They check the rules, and the simulator checks the code.
+//! that it must give: no violation with every rule on, or a counterexample with one rule off. Only the roll call's
+//! models share code with the product. The others check the rules, and the simulator checks the code.
 
 pub mod anchor;
 pub mod dropping;
@@ -37,6 +37,9 @@ pub fn cases() -> Vec<Case> {
         rotation::cases,
         foundings::cases,
         roll::cases,
+        roll::whom::cases,
+        roll::whom::needs,
+        roll::whom::denied_wishes,
         gaps::cases,
         opening::cases,
         witnesses::cases,

@@ -1,8 +1,12 @@
-//! The roll call, held to the guarantee of `docs/trust-model.md`.
+//! What the answers to a roll call prove, held to the guarantee of `docs/trust-model.md`. [`whom`] has the rest.
 //!
 //! The registry is one state, and goes back to any earlier one. Its history is a set of events: writes, and changes of the
 //! members or their minimum. A node that is off or cut off is one that a step leaves out.
 
+pub mod whom;
+
+use kedge_core::ids::NodeId;
+use kedge_registry::roll_rule::{Call, Heard, Member, Occasion, Past, Roster, Witnessed};
 use stateright::{Model, Property};
 
 use crate::set::Set;
@@ -26,6 +30,12 @@ pub enum Rule {
     LowerMinimumIsStored,
     /// A write that was read must be kept like one that was acknowledged.
     ReadsAwaitAMajority,
+    /// A node whose note has a write that its folder lacks gives no answer.
+    NotesOutlastVolumes,
+    /// The end of a term that a leader has only logged voids no stored write.
+    EndsAreUnsure,
+    /// What a node has shown counts for the next leader too, so no loss is accepted unseen.
+    MinutesOutlastLeaders,
     /// The last two are conditions of the guarantee, and no rules of the product.
     NoTwins,
     OnlyMembersOfThatMoment,
@@ -37,6 +47,8 @@ pub struct Size {
     pub members: u8,
     pub events: u8,
     pub cold_starts: u8,
+    /// Late volumes, uncommitted entries and changes of leader.
+    pub has_mishaps: bool,
 }
 
 #[derive(Clone)]
@@ -51,6 +63,11 @@ pub fn cases() -> Vec<Case> {
         members,
         events,
         cold_starts,
+        has_mishaps: false,
+    };
+    let mishaps = Size {
+        has_mishaps: true,
+        ..size(3, 3, 2, 1)
     };
     let safe = |name: &str, size| {
         let rules = Rules::all();
@@ -66,6 +83,7 @@ pub fn cases() -> Vec<Case> {
         safe("three-nodes", size(3, 3, 3, 2)),
         safe("one-joiner", size(4, 3, 3, 1)),
         safe("five-nodes", five),
+        safe("mishaps", mishaps),
         safe("three-events", size(5, 5, 3, 1)).large(),
         safe("two-cold-starts", size(5, 5, 2, 2)).large(),
         needs(Rule::NodesObject, three),
@@ -76,6 +94,9 @@ pub fn cases() -> Vec<Case> {
         needs(Rule::KeepTheMinimumsMajority, three),
         needs(Rule::LowerMinimumIsStored, three),
         needs(Rule::ReadsAwaitAMajority, three),
+        needs(Rule::NotesOutlastVolumes, mishaps),
+        needs(Rule::EndsAreUnsure, mishaps),
+        needs(Rule::MinutesOutlastLeaders, mishaps),
         needs(Rule::NoTwins, three),
         needs(Rule::OnlyMembersOfThatMoment, size(4, 3, 2, 1)),
     ]
@@ -88,6 +109,10 @@ struct Registry {
     minimum: u8,
     /// The nodes whose seated process still runs.
     run_on: Set,
+    /// Those that have ever been members.
+    ever: Set,
+    /// Whether its last entry ends the term, and was never committed.
+    has_logged_an_end: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -104,6 +129,10 @@ pub struct State {
     copy: Option<Registry>,
     is_cold: bool,
     nodes: [Node; NODES],
+    /// Those that run on an empty folder, and still have their volumes.
+    late: Set,
+    /// Those that have shown the registry more than it has, and those of them that its leader knows of.
+    shown: (Set, Set),
     acknowledged: Set,
     events: u8,
     cold_starts: u8,
@@ -135,10 +164,15 @@ pub enum Step {
         storers: Set,
     },
     CopyTheReplicas,
+    CopyACutOffLeader,
     RestartTheReplicas,
     RollTheReplicasBack,
     Restart(u8),
     Empty(u8),
+    MountLate(u8),
+    /// It may stop afterwards.
+    Show(u8),
+    ChangeTheLeader,
     /// Unless the roll is skipped, the admins have signed for the members that are not heard.
     Serve {
         heard: Set,
@@ -157,6 +191,8 @@ impl Model for Roll {
             members,
             minimum: FIRST_MINIMUM,
             run_on: members,
+            ever: members,
+            has_logged_an_end: false,
         };
         vec![State {
             registry,
@@ -170,6 +206,7 @@ impl Model for Roll {
         }
         if state.cold_starts < self.size.cold_starts {
             steps.extend([Step::CopyTheReplicas, Step::RestartTheReplicas]);
+            steps.extend(self.size.has_mishaps.then_some(Step::CopyACutOffLeader));
             steps.extend(state.copy.map(|_| Step::RollTheReplicasBack));
             if state.events < self.size.events {
                 self.events(state, steps);
@@ -195,6 +232,7 @@ impl Model for Roll {
             Step::Join { storers, node } => {
                 next.anchor(storers.with(node), false);
                 next.registry.members = state.registry.members.with(node);
+                next.registry.ever = state.registry.ever.with(node);
             }
             Step::Remove { storers, rest } => {
                 next.anchor(storers, false);
@@ -205,6 +243,12 @@ impl Model for Roll {
                 next.registry.minimum = 1;
             }
             Step::CopyTheReplicas => next.copy = Some(state.registry),
+            Step::CopyACutOffLeader => {
+                next.copy = Some(Registry {
+                    has_logged_an_end: true,
+                    ..state.registry
+                });
+            }
             Step::RestartTheReplicas => next.start_cold(state.registry),
             Step::RollTheReplicasBack => next.start_cold(state.copy?),
             Step::Restart(node) => next.restart(node),
@@ -212,6 +256,13 @@ impl Model for Roll {
                 next.restart(node);
                 next.nodes[usize::from(node)] = Node::default();
             }
+            Step::MountLate(node) => {
+                next.restart(node);
+                next.late = state.late.with(node);
+            }
+            Step::Show(node) => next.shown = (state.shown.0.with(node), state.shown.1.with(node)),
+            Step::ChangeTheLeader if self.rules.on(Rule::MinutesOutlastLeaders) => {}
+            Step::ChangeTheLeader => next.shown.1 = Set::default(),
             Step::Serve { heard, awaited } => self.serve(&mut next, heard, awaited),
         }
         Some(next)
@@ -282,6 +333,20 @@ impl Roll {
             true => members.intersection(self.followers(state)),
             false => members,
         };
+        if self.size.has_mishaps {
+            steps.extend(members.iter().map(Step::MountLate));
+            steps.extend(members.minus(content).iter().map(Step::Show));
+            steps.push(Step::ChangeTheLeader);
+        }
+        // The admins are asked.
+        if !state.shown.1.is_empty() {
+            return;
+        }
+        let is_noted = |node: u8| {
+            let stored = state.nodes[usize::from(node)].stored;
+            self.rules.on(Rule::NotesOutlastVolumes) && !state.registry.events.includes(stored)
+        };
+        let content = (content.minus(state.late)).union(state.late.filter(|it| !is_noted(it)));
         for heard in content.subsets().filter(|it| it.is_majority_of(members)) {
             let may_do = |it: &Set| *it == heard || !self.rules.on(Rule::AwaitStoredWrites);
             steps.extend(
@@ -297,15 +362,36 @@ impl Roll {
         let is_unbroken =
             |node| registry.run_on.has(node) || !self.rules.on(Rule::OnlyUnbrokenHaveRunOn);
         let (members, run_on) = (registry.members, heard.filter(is_unbroken));
-        let are_too_few = 2 * members.minus(run_on).len() <= registry.minimum.min(members.len());
-        !self.rules.on(Rule::CallTheRoll)
-            || (run_on.is_majority_of(members)
-                && (are_too_few || !self.rules.on(Rule::OthersAreTooFew)))
+        if !self.rules.on(Rule::CallTheRoll) {
+            return true;
+        }
+        // The rule is slow to ask, and with all heard its answer changes nothing.
+        let have_most_run_on = run_on.is_majority_of(members);
+        if heard == members || !have_most_run_on || !self.rules.on(Rule::OthersAreTooFew) {
+            return have_most_run_on;
+        }
+        let hear = |node: &NodeId| match node.0[0] {
+            node if run_on.has(node) => Heard::RanOn,
+            node if heard.has(node) => Heard::Disk,
+            _ => Heard::Nothing,
+        };
+        // The minimum only falls here.
+        let call = Call {
+            occasion: Occasion::ColdStart,
+            roster: &roster(members, registry.minimum),
+            past: &Past::of_view(&roster(registry.ever, registry.minimum)),
+            has_witnesses_word: false,
+            excuses_absent: false,
+        };
+        call.decide(hear).is_vouched()
     }
 
     fn serve(&self, state: &mut State, heard: Set, awaited: Set) {
         let (members, skips) = (state.registry.members, self.may_skip(state.registry, heard));
-        for node in awaited.intersection(self.followers(state)).iter() {
+        let is_void = std::mem::take(&mut state.registry.has_logged_an_end)
+            && !self.rules.on(Rule::EndsAreUnsure);
+        let holders = awaited.minus(state.late).filter(|_| !is_void);
+        for node in holders.intersection(self.followers(state)).iter() {
             let stored = state.nodes[usize::from(node)].stored;
             state.registry.events = state.registry.events.union(stored);
         }
@@ -314,12 +400,31 @@ impl Roll {
             true => members,
             false => Set::below(self.size.nodes),
         };
-        let excused = members.minus(heard).filter(|_| !skips);
+        let excused = members.minus(heard.union(state.shown.0)).filter(|_| !skips);
         let keepers = Set::positions(&state.nodes, |it| !it.stored.intersection(lost).is_empty());
         let is_covered = !keepers.intersection(counted).minus(excused).is_empty();
         state.loss = (!lost.is_empty()).then_some(is_covered);
+        (state.late, state.shown) = Default::default();
         state.has_skipped = skips && heard != members;
         (state.acknowledged, state.is_cold) = (state.acknowledged.minus(lost), false);
+    }
+}
+
+fn roster(members: Set, minimum: u8) -> Roster<'static> {
+    let member = |node| Member {
+        node: NodeId([node; 16]),
+        region: "",
+        is_leaving: false,
+        is_revoked: false,
+        accepts_loss: false,
+    };
+    Roster {
+        members: members.iter().map(member).collect(),
+        vacated: Vec::new(),
+        minimum: minimum.into(),
+        fewest_ever: Some(minimum.into()),
+        excuses_absent: false,
+        witnessed: Witnessed::No,
     }
 }
 

@@ -62,6 +62,33 @@ fn the_roll_call_keeps_the_guarantee_and_needs_each_rule() {
 }
 
 #[test]
+fn the_products_roll_call_awaits_whoever_may_have_a_write() {
+    check(roll::whom::cases());
+}
+
+#[test]
+fn the_roll_calls_short_cuts_need_each_rule_around_them() {
+    check(roll::whom::needs());
+}
+
+#[test]
+fn no_rule_lets_a_restart_do_without_more_members() {
+    check(roll::whom::denied_wishes());
+}
+
+#[test]
+#[should_panic(expected = "whom/twins: an invariant broke")]
+fn known_issue_a_process_that_ran_on_vouches_for_its_twin() {
+    check(vec![roll::whom::twins()]);
+}
+
+#[test]
+#[should_panic(expected = "whom/cancelled-excuse: an invariant broke")]
+fn known_issue_a_rivals_cancelled_excuse_outlasts_it() {
+    check(vec![roll::whom::cancelled_excuse()]);
+}
+
+#[test]
 fn a_group_that_ran_on_unheard_goes_on_only_on_a_branch() {
     check(gaps::cases());
 }

@@ -606,11 +606,9 @@ mod tests {
 
     /// The other two see just what they would if the replicas had restarted beside one dead member.
     #[test]
-    #[should_panic(expected = "the write is lost")]
-    fn known_issue_a_write_on_the_disks_of_a_forgotten_history_is_lost() {
-        let rivals = from_a_forgotten_history().unwrap();
-        let is_lost = rivals.lose_their_write(Notes::GoBack).unwrap();
-        assert!(!is_lost, "the write is lost");
+    fn so_they_do_for_a_write_on_the_disks_of_a_forgotten_history() -> Checked {
+        assert!(!from_a_forgotten_history()?.lose_their_write(Notes::GoBack)?);
+        Ok(())
     }
 
     /// The third region has one replica of five.

@@ -134,6 +134,8 @@ impl Node {
             })),
             None => lacked.filter(|_| disk.is_some()),
         };
+        // † The order's accepted loss may have lapsed, which only the leader knows.
+        let tells_all = fence.keeps_all || self.progress.lacked_epoch().is_some();
         let report = ToRegistry::Fenced(Box::new(Fenced {
             attempt: fence.attempt,
             view,
@@ -142,9 +144,9 @@ impl Node {
             stamp,
             disk,
             served,
-            noted: self.progress.lacked_epoch().filter(|_| fence.keeps_all),
+            noted: self.progress.lacked_epoch(),
             was_paused: self.cx.was_paused(),
-            highest_stored: highest_stored.filter(|_| fence.keeps_all && fence.has_keys),
+            highest_stored: highest_stored.filter(|_| tells_all && fence.has_keys),
         }));
         // † The replica that fenced it may be gone, and only an answer to this lifts the fence.
         let best = self.replicas.best(self.cx.now);

@@ -103,7 +103,7 @@ impl Census {
             return Tails(None);
         }
         // † Whatever another leader has heard, this one does not know what those have stored.
-        let unheard = self.silent(state);
+        let unheard = self.verdict(state).map_or(Vec::new(), |it| it.silent);
         let is_awaited = |slot: &Slot, version| {
             let node = slot.node;
             let is_moot = self.strangers.contains_key(&node) || state.has_passed_over(&node);

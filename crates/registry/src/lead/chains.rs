@@ -3,11 +3,14 @@
 //! The highest term does not always win. A registry that was rolled back may have granted it from an
 //! old head, and then the term before has acknowledged writes that the new one lacks.
 
+use std::collections::BTreeSet;
+
 use kedge_core::{
-    branches::{Branches, are_near},
+    branches::{BranchId, Branches, are_near},
     format::Format,
     log::{ERA_SHIFT, Header},
     session::DiskReport,
+    view::View,
 };
 
 const MOST_TERMS_OF_A_FAILOVER: u64 = 1 << 10;
@@ -59,6 +62,8 @@ pub(super) struct Chains<'a> {
     pub members: Vec<Member<'a>>,
     /// From [`first_terms`].
     pub first_terms: Vec<u64>,
+    /// The term of each tip, with its [branch](branch_of) by each node that has shown it.
+    pub branches: BTreeSet<(u64, Option<BranchId>)>,
     /// The registry saw all earlier terms end.
     pub open_term: u64,
 }
@@ -115,7 +120,12 @@ impl<'a> Chains<'a> {
     /// The best tip with unapplied writes in a later term of that one's branch, which the registry has not seen end.
     fn later_writes(&self, stored: &Header) -> Option<&'a Header> {
         let has_writes = |it: &&Chain| Some(it.tip.version) > it.disk.applied_version;
-        let is_later = |it: &&Header| it.term > stored.term && are_near(it.term, stored.term);
+        let is_later = |it: &&Header| {
+            let branches = self.branch_of(it).zip(self.branch_of(stored));
+            it.term > stored.term
+                && are_near(it.term, stored.term)
+                && branches.is_none_or(|(own, other)| own == other)
+        };
         let tips = self.shown.iter().filter(has_writes).map(|it| it.tip);
         (tips.filter(is_later).filter(|it| it.term >= self.open_term)).max_by_key(|tip| rank(tip))
     }
@@ -130,7 +140,11 @@ impl<'a> Chains<'a> {
         // Only a cold start can roll the registry back. Without one, a later term has all that an earlier one anchored.
         let has_leapt = (self.first_terms.iter()).any(|&first| are_near(first, stored.term));
         // † Two branches from the same disks can land near each other, but hardly this near.
-        if has_leapt && latest.term.abs_diff(stored.term) < MOST_TERMS_OF_A_FAILOVER {
+        let is_near = latest.term.abs_diff(stored.term) < MOST_TERMS_OF_A_FAILOVER;
+        // † And if they do, the views of the nodes that have those blocks name them apart.
+        let is_one_branch =
+            (self.branch_of(latest)).is_some_and(|it| Some(it) == self.branch_of(stored));
+        if has_leapt && is_near && is_one_branch {
             return (latest, None);
         }
         match self.longest_memory(latest).end_of(stored.term) {
@@ -145,6 +159,13 @@ impl<'a> Chains<'a> {
                 (latest, Some(risk))
             }
         }
+    }
+
+    /// `None` unless some node can name it, and none names another.
+    fn branch_of(&self, tip: &Header) -> Option<BranchId> {
+        let of_its_term = self.branches.iter().filter(|it| it.0 == tip.term);
+        let mut names = of_its_term.filter_map(|it| it.1);
+        names.next().filter(|_| names.next().is_none())
     }
 
     /// If the silent members never followed `term`, they may hold writes that it skipped.
@@ -174,6 +195,11 @@ pub(super) fn first_terms(branches: &Branches, born: Format) -> Vec<u64> {
     // Before format 5, a cold start of the first branch need not leap.
     let first = (born >= Format::V5).then_some(0);
     Vec::from_iter(first.into_iter().chain(branches.0.iter().map(|it| it.term)))
+}
+
+/// The branch that this block was made on, if the view has been on that.
+pub(super) fn branch_of(block: &Header, view: &View) -> Option<BranchId> {
+    (view.has_been_on(block.floor)).then(|| view.branches.id_at(block.floor))
 }
 
 pub(super) fn era_of(block: &Header) -> u32 {

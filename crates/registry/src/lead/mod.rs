@@ -92,6 +92,7 @@ enum Lane {
     Endings,
     Witness,
     Ends,
+    Voucher,
 }
 
 impl Registry {
@@ -338,6 +339,7 @@ impl Leader {
         self.decide(cx, Lane::Slots, |it, cx| it.slot_changes(cx));
         if cx.state().is_open() {
             self.decide(cx, Lane::Ends, |it, cx| it.ends(cx));
+            self.decide(cx, Lane::Voucher, |_, cx| voucher(cx));
             // A sequencer's first anchor would end the probation.
             if !cx.state().awaits_witnesses() {
                 self.decide(cx, Lane::Term, |it, cx| it.terms.review(cx, it.since));
@@ -430,6 +432,13 @@ impl Leader {
         }
         (!changes.is_empty()).then_some(Command::Slots(changes))
     }
+}
+
+/// It goes before the first sequencer's term, whose first anchor would give the record of the past up.
+fn voucher(cx: &Context) -> Option<Command> {
+    let state = cx.state();
+    (state.lacks_a_voucher() && cx.census.is_vouched(state))
+        .then(|| Command::Vouch(state.view.branches.since_epoch()))
 }
 
 /// Lets far replicas, and so their regions' writers, see the last proposal's commit as it arrives.

@@ -56,6 +56,9 @@ pub(crate) struct Descent {
     pub is_after_gap: bool,
     #[serde(with = "kedge_core::format::since_8")]
     pub(super) unsure_end: Option<UnsureEnd>,
+    /// Whether members that have run on have shown, on this probation, that no history was left behind.
+    #[serde(with = "kedge_core::format::since_8")]
+    pub(super) is_vouched: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -115,10 +118,9 @@ impl State {
         !self.descent.passed_over.is_empty() && is_older
     }
 
-    /// While a roll call is needed: the last view that the key nodes bore out.
+    /// On probation: the last view that the key nodes bore out.
     pub fn proven_view(&self) -> Option<&View> {
-        let proven = self.descent.proven.as_ref().map(|it| &*it.0);
-        proven.filter(|_| self.needs_roll_call())
+        self.descent.proven.as_ref().map(|it| &*it.0)
     }
 
     pub fn is_disputed(&self) -> bool {
@@ -178,6 +180,8 @@ impl State {
             }
             return;
         }
+        // † The disks may have been anywhere since an earlier word.
+        self.descent.is_vouched = false;
         if cause == Cause::ColdStart && !self.is_on_probation() {
             self.descent.proven = Some((self.view.clone(), self.stamp(0)));
         }
@@ -238,6 +242,10 @@ impl State {
             self.descent.heirs = None;
             self.descent.passed_over.clear();
             self.descent.is_after_gap = false;
+            // † Every disk may have gone back, and those that were left behind can serve again.
+            if !std::mem::take(&mut self.descent.is_vouched) {
+                self.lose_the_past();
+            }
         }
     }
 

@@ -64,7 +64,11 @@ impl State {
     }
 
     pub(super) fn raise(&mut self, format: Format) {
+        let had_no_past = self.view.format < Format::V8;
         raising(&self.view, format).for_each(|change| self.change(change));
+        if had_no_past {
+            self.begin_past_at_the_raise();
+        }
         self.end_undated_trails();
     }
 

@@ -66,7 +66,6 @@ use kedge_core::{
 pub(crate) use migration::{MIGRATED_GROUP, raising};
 pub use orders::Rehearsal;
 pub(crate) use orders::{SignedOrder, check_nodes};
-pub(crate) use past::Past;
 use records::{RecordIndex, Volumes};
 pub(crate) use recovery::{Adoption, NewBranch, NewMember, Onset, Recovery, Resumption};
 use serde::{Deserialize, Serialize};
@@ -75,7 +74,7 @@ pub(crate) use testimony::Testimony;
 pub(crate) use witnessed::{Footing, WitnessStep};
 pub(crate) use words::keep_foreign_revocations;
 
-use crate::{admin::ActionRecord, candidate::Candidate};
+use crate::{admin::ActionRecord, candidate::Candidate, roll_rule::Past};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -154,7 +153,10 @@ pub(crate) struct State {
     #[serde(with = "kedge_core::format::since_7")]
     holders: tenures::Holders,
     #[serde(with = "kedge_core::format::since_8")]
-    past: past::Past,
+    past: Past,
+    /// Whether most members have stored a block since there have been witnesses.
+    #[serde(with = "kedge_core::format::since_8")]
+    are_witnesses_stored: bool,
     /// Empty unless a recovery is under way.
     #[serde(with = "kedge_core::format::since_8")]
     pub minutes: testimony::Minutes,
@@ -220,6 +222,8 @@ pub(crate) enum Command {
         Nonce,
         #[serde(with = "kedge_core::format::since_8")] Vec<Testimony>,
     ),
+    /// On probation, from format 8: members that have run on vouch for the branch that began in this epoch.
+    Vouch(u64),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -300,7 +304,8 @@ impl State {
             witnessed: witnessed::Witnessed::default(),
             position: Position::default(),
             holders: Default::default(),
-            past: past::Past::default(),
+            past: Past::default(),
+            are_witnesses_stored: false,
             minutes: Default::default(),
             record_index: RecordIndex::new(),
             history: History::default(),
@@ -374,6 +379,7 @@ impl State {
             Command::Branch(leap, cause) => self.with_new_numbers(|it| it.start_group(leap, cause)),
             Command::Term { after, sequencer } => self.grant(after, sequencer),
             Command::SettleEnds(term) => self.settle_ends(term),
+            Command::Vouch(branch) => self.vouch(branch),
             Command::VoidTerms(term, leap) => {
                 self.with_new_numbers(|it| it.void_terms_below(term, leap))
             }
@@ -403,6 +409,7 @@ impl State {
     fn close_batch(&mut self) {
         self.settle_silent();
         if !self.batch.is_empty() {
+            self.lower_fewest_ever();
             self.next_epoch();
         }
     }
@@ -426,12 +433,11 @@ impl StateMachine for State {
         let keeps_note = |it: &Command| cfg!(debug_assertions) && !it.terms().alters_note;
         let note = (command.as_ref().is_ok_and(keeps_note)).then(|| self.note());
         let before = (self.view.epoch, self.time_ms == 0);
-        let format = self.view.format;
         let decided = self.execute(command.ok().filter(|_| !self.broken)?);
         self.close_batch();
         if before != (self.view.epoch, self.time_ms == 0) {
             self.settle_tenures();
-            self.note_past(format);
+            self.note_past();
         }
         self.gather_news();
         debug_assert!(

@@ -76,6 +76,9 @@ pub(crate) struct Resumption {
     /// One that most witnesses have stored, unless the log has one.
     #[serde(with = "kedge_core::format::since_7")]
     pub claim: Option<kedge_witness::Claim>,
+    /// Whether members that have run on have shown that it leaves no history behind.
+    #[serde(with = "kedge_core::format::since_8")]
+    pub is_vouched: bool,
 }
 
 /// The node that the admins have named to be kept, if no member is left to sequence.
@@ -244,7 +247,6 @@ impl State {
             return;
         };
         let is_own_view = adoption.source.epoch == recovery.own_view.epoch;
-        let source_epoch = adoption.source.epoch;
         recovery.adopted = Some(adoption.source);
         let mut view = adoption.view;
         let own_view = recovery.own_view.clone();
@@ -256,12 +258,6 @@ impl State {
         newest
             .into_iter()
             .for_each(|change| view.apply(Change::Policy(change)));
-        // † That view may have come through others, with members and a minimum that this state never saw.
-        let is_known =
-            own_view.has_been_through(source_epoch) || self.has_words_through(source_epoch);
-        if self.blank || !is_known {
-            self.lose_the_past();
-        }
         view.era = view.era.max(self.view.era);
         view.epoch = view.epoch.max(self.view.epoch);
         // † That ends each proposal to restore, which the registry may have forgotten to be withdrawn.
@@ -363,6 +359,10 @@ impl State {
                 view.policy_epoch = view.epoch;
             }
             self.revoke_at_last(resumption.revocations);
+        }
+        // † That view may have come through others, with members and a minimum that this state never saw.
+        if !resumption.is_vouched {
+            self.lose_the_past();
         }
         if let Some(member) = resumption.member {
             self.make_member(member);

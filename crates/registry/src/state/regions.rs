@@ -4,22 +4,10 @@
 //! the gap does without the members of one region only, and a group that may have such a rival begins only with
 //! members of two.
 
-use std::collections::BTreeSet;
-
-use kedge_core::{
-    branches::Branch,
-    format::Format,
-    view::{SlotState, Storers, View},
-};
+use kedge_core::{branches::Branch, format::Format, ids::NodeId, view::Storers};
 
 use super::State;
-
-/// Whether a group that begins from this view needs a second region, while it may have a rival.
-pub(super) fn binds_a_rival(view: &View) -> bool {
-    let members = (view.slots.values()).filter(|it| it.state == SlotState::Member);
-    let regions = BTreeSet::from_iter(members.map(|it| &it.region));
-    regions.len() > 1 && !view.policy.excuses_absent && view.policy.custody.witnesses.is_empty()
-}
+use crate::roll_rule::{Roster, Witnessed};
 
 impl State {
     /// Whether no block has followed a cold start or a recovery, and only the members could keep a rival from serving.
@@ -28,17 +16,29 @@ impl State {
         let mut unproven = (self.view.branches.0.iter().rev()).take_while(is_unproven);
         unproven.any(|it| it.is_recovery() || !self.descent.is_after_gap)
             && self.view.format >= Format::V7
-            && binds_a_rival(&self.view)
+            && self.roster().binds_a_rival()
     }
 
-    /// Whether these are members of one region only. A region's only member is left to `node remove --accept-loss`.
     pub fn are_of_one_region(&self, storers: &Storers) -> bool {
-        let members = || (self.view.slots.iter()).filter(|(_, it)| it.state == SlotState::Member);
-        let stored = members().filter(|(seat, _)| {
-            storers.whole.contains(**seat) && self.view.seated_since(**seat, storers.epoch)
-        });
-        let regions = BTreeSet::from_iter(stored.map(|(_, it)| &it.region));
-        let neighbours = members().filter(|(_, it)| regions.contains(&it.region));
-        regions.len() == 1 && neighbours.count() > 1
+        let has_stored =
+            |seat| storers.whole.contains(seat) && self.view.seated_since(seat, storers.epoch);
+        let has_stored = |node: &NodeId| self.view.seat_of_node(node).is_some_and(has_stored);
+        self.roster().are_of_one_region(has_stored)
+    }
+
+    fn roster(&self) -> Roster<'_> {
+        let mut roster = Roster::of(&self.view);
+        let is_stored = self.are_witnesses_stored || self.view.format < Format::V8;
+        if roster.witnessed == Witnessed::Named && is_stored {
+            roster.witnessed = Witnessed::Stored;
+        }
+        roster
+    }
+
+    /// A majority has stored a block that was made in this epoch.
+    pub(super) fn note_stored_witnesses(&mut self, block_epoch: u64) {
+        self.are_witnesses_stored = self.view.format >= Format::V8
+            && !self.witnesses().is_empty()
+            && (self.are_witnesses_stored || self.view.policy_epoch <= block_epoch);
     }
 }

@@ -278,6 +278,7 @@ impl State {
                 self.vacate(seat, None);
             }
         }
+        self.begin_past();
     }
 
     pub(super) fn seats_where(&self, matches: impl Fn(&Slot) -> bool) -> Vec<Seat> {

@@ -143,7 +143,7 @@ fn no_write_is_foretold_past_a_proposal_that_changes_the_rest_of_the_note() {
     };
     let mut forecast = Forecast::default();
     for index in 11..14 {
-        forecast.note_block(&state, written(index));
+        forecast.note_block(&state, written(index), false);
         if index == 12 {
             forecast.note_proposal(&state, &Command::Witness(WitnessStep::Yield));
         }

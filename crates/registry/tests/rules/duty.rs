@@ -171,6 +171,29 @@ fn nor_are_witnesses_named() {
     waits_for_the_first_block(world, Action::SetWitnesses(named.into()));
 }
 
+/// A leader without a quorum may have logged that order, and those that run on would never ask them.
+#[test]
+fn witnesses_spare_a_rival_its_second_region_only_once_a_block_has_followed_them() {
+    for is_stored in [false, true] {
+        let (mut world, others) = (seven_members(), [1, 2, 4, 5]);
+        world.script(0..7, |it| it.anchors = is_stored);
+        world.run(1000);
+        world.name_witnesses();
+        world.stop_nodes(others);
+        (0..5).for_each(|slot| world.kill_replica(slot));
+        (2..5).for_each(|slot| world.start_replica(slot));
+        world.run(3000);
+        let order = world.recovery(|it| (it.dead, it.accept_loss) = (vec![0, 1], true));
+        await_done(&mut world, &order);
+        world.script(0..7, |it| it.anchors = true);
+        let others = others.map(|it| world.nodes[it].id());
+        let order = world.draft(Action::RemoveWithLoss(others.into()));
+        let order = world.keys.endorse(order);
+        world.submit(&order, 10);
+        assert_eq!(world.members(), if is_stored { 3 } else { 7 });
+    }
+}
+
 /// As in the install guide, the first three are of two regions.
 #[test]
 fn after_a_gap_a_region_that_had_most_founders_is_not_waited_for() {

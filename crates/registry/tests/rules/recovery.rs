@@ -368,6 +368,22 @@ fn a_minoritys_term_is_taken_unasked_only_if_it_skips_no_possible_write() {
 }
 
 #[test]
+fn a_term_of_another_branch_is_a_fork_however_near_it_has_landed() {
+    let (mut world, base) = at_rest();
+    follow_false_term(&mut world, 0, &base);
+    let tip = Header {
+        floor: world.view().epoch + kedge_core::branches::LEAPS.start,
+        ..block(base.term + 1, base.height + 1)
+    };
+    (world.nodes[0].tip, world.nodes[0].applied) = (Some(tip.clone()), Some(tip.head()));
+    for node in &mut world.nodes[1..=2] {
+        node.tip = Some(block(base.term, base.height + 1));
+    }
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "may lack acknowledged writes of term");
+}
+
+#[test]
 fn a_minoritys_term_is_no_fork_if_one_branch_granted_it_and_the_term_before() {
     is_no_fork(|_, _| {});
 }

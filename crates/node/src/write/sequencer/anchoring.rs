@@ -5,6 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use kedge_core::{
     carry::{CarryKey, MAX_CARRIED_BYTES},
+    format::Format,
     log::{Block, Head},
     session::{Anchor, Stamp, ToRegistry},
 };
@@ -31,6 +32,8 @@ pub(super) struct Anchoring {
     requested: Option<(u64, Duration)>,
     /// The height last sent to be carried, and when this run of carried blocks began.
     carried: (u64, Duration),
+    /// The height that the leader was last told to be on this node's disk.
+    synced: u64,
     /// The last block that may hold a new generation's seed.
     seeded: u64,
     /// An anchor that no client waits for, with its deadline.
@@ -49,6 +52,7 @@ impl Anchoring {
             recorded: stamp.stored,
             stored: stamp.stored,
             requested: None,
+            synced: 0,
             seeded: 0,
             held: None,
             lifetimes: VecDeque::new(),
@@ -83,6 +87,7 @@ impl Anchoring {
         if let Some((anchor, _)) = self.held.take_if(|(_, until)| cx.due(*until)) {
             cx.tell_registry(leader, anchor);
         }
+        self.tell_of_own_disk(tally, leader, cx);
         let is_retry = self
             .requested
             .take_if(|(_, since)| cx.due(*since + RETRY))
@@ -123,6 +128,19 @@ impl Anchoring {
             cx.tell_registry(nearest, anchor.clone());
         }
         cx.tell_registry(leader, anchor);
+    }
+
+    /// The leader tells the witnesses of a carried block once a second disk has it.
+    fn tell_of_own_disk(&mut self, tally: &Tally, leader: u8, cx: &mut Context) {
+        let is_wanted =
+            cx.view.format >= Format::V8 && !cx.view.policy.custody.witnesses.is_empty();
+        let own = (cx.seat.filter(|_| is_wanted)).and_then(|it| tally.height_of(it));
+        let height = own.unwrap_or(0).min(self.carried.0);
+        if height > self.synced.max(self.recorded) {
+            let term = self.term;
+            self.synced = height;
+            cx.tell_registry(leader, ToRegistry::Synced { term, height });
+        }
     }
 
     /// Sends every block that the registry has not heard of, or none: it takes only a whole chain.

@@ -106,6 +106,11 @@ impl Tally {
         (3 * self.quorum_wait).clamp(MIN_LATENESS, MAX_LATENESS)
     }
 
+    /// The last block of this term that the seat has acknowledged.
+    pub fn height_of(&self, seat: Seat) -> Option<u64> {
+        self.acks.get(&seat).map(|it| it.head.height)
+    }
+
     pub fn on_sent(&mut self, head: Head, now: Duration) {
         self.sent.push_back((head, now));
     }

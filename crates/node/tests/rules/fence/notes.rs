@@ -4,7 +4,7 @@ use kedge_core::{
     format::Format,
     log::{Header, Highest},
     policy::PolicyChange,
-    session::{Links, ToRegistry},
+    session::{Links, ToNode, ToRegistry},
 };
 use kedge_node::{Output, Reached};
 use kedge_testkit::script::*;
@@ -98,6 +98,27 @@ fn a_recovery_is_told_what_the_folder_lacks() {
     assert!(fenced.disk.is_some());
     assert_eq!(fenced.noted.map(|it| it.epoch), Some(script.header.floor));
     assert_eq!(fenced.highest_stored, Some(Highest { term, version }));
+}
+
+#[test]
+fn so_is_one_whose_accepted_loss_may_have_lapsed() {
+    let mut script = behind_by([0, 5, 0]);
+    script.pass(SECOND);
+    script.tell(ToNode::Fence {
+        attempt: Default::default(),
+        keeps_all: false,
+    });
+    script.admit(1);
+    script.pass(SECOND);
+    let last = script.outputs.iter().rev().find_map(|it| match it {
+        Output::Registry {
+            message: ToRegistry::Fenced(it),
+            ..
+        } => Some(it),
+        _ => None,
+    });
+    let fenced = last.unwrap();
+    assert!(fenced.disk.is_some() && fenced.noted.is_some() && fenced.highest_stored.is_some());
 }
 
 #[test]

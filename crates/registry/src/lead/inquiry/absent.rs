@@ -2,40 +2,59 @@
 
 use std::collections::BTreeSet;
 
-use kedge_core::{branches::Mark, ids::NodeId, log::Header, view::View};
+use kedge_core::{branches::Mark, ids::NodeId, log::Header};
 
 use super::{
     Review,
     histories::{Choice, MAX_NAMED, has_passed},
 };
 use crate::{
-    roll::{self, Answer},
-    state::Past,
+    roll::{Answer, proofs},
+    roll_rule::{Call, Heard, Occasion, Roster, Verdict},
 };
 
 impl Review<'_> {
+    fn call_the_roll(&self, choice: &Choice, tip: &Header) -> Verdict {
+        let state = self.cx.state();
+        let roster = Roster::as_ordered_since(choice.view, &state.view);
+        let shown = self.panel.views.iter().map(|it| &*it.view);
+        let known = Vec::from_iter(shown.chain([&*self.recovery.own_view]).map(Roster::of));
+        let logged = Vec::from_iter(self.recovery.order.rosters.members_after(choice.view));
+        let call = Call {
+            // † Members that were cut off have run on too, and it may have forgotten that the rest went on without them.
+            occasion: match self.has_gone_back(choice) {
+                true => Occasion::Rollback {
+                    known: &known,
+                    logged: &logged,
+                },
+                false => Occasion::ColdStart,
+            },
+            roster: &roster,
+            past: &state.past(choice.view),
+            has_witnesses_word: state.witnesses().are_in_force(),
+            excuses_absent: self.recovery.own_view.policy.excuses_absent,
+        };
+        let (members, proof) = (BTreeSet::from_iter(roster.unrevoked()), proofs(choice.view));
+        call.decide(|node| match members.contains(node) {
+            true => proof(node, self.answer_of(node, choice, tip)),
+            false if self.has_stayed_out(node, choice, tip) => Heard::Disk,
+            false => Heard::Nothing,
+        })
+    }
+
+    /// Whether the record of the past outlasts this recovery.
+    pub(super) fn is_vouched(&self, choice: &Choice, tip: &Header) -> bool {
+        // † The dead may run on, cross a gap, and go on with one region's members.
+        let has_no_rival = self.terms().is_some_and(|it| it.dead.is_empty());
+        self.cx.state().view.fewest_ever.is_some()
+            && has_no_rival
+            && self.call_the_roll(choice, tip).is_vouched()
+    }
+
     /// † A majority that has restarted may be on old disks, and only the members that are off could tell.
     pub(super) fn risk_of_the_absent(&self, choice: &Choice, tip: &Header) -> Option<String> {
-        // † Members that were cut off have run on too, and it may have forgotten that the rest went on without them.
-        let has_forgotten = self.has_gone_back(choice);
-        // † An excuse on disks that are known to be old may have been cancelled since.
-        let is_excused = self.recovery.own_view.policy.excuses_absent && !has_forgotten;
-        // Witnesses remember more than any member could.
-        if is_excused || self.cx.state().witnesses().are_in_force() {
-            return None;
-        }
-        let mut awaited = roll::unheard(choice.view, self.cx.state(), |node| {
-            let unbroken = self
-                .answer_of(node, choice, tip)?
-                .unbroken
-                .filter(|_| !has_forgotten);
-            Some(Answer { unbroken })
-        });
-        if has_forgotten && !self.is_known_to_be_last(choice, tip) {
-            let others = self.members_elsewhere(choice).into_iter();
-            awaited.extend(others.filter(|it| !self.has_stayed_out(it, choice, tip)));
-        }
-        let cause = match has_forgotten {
+        let awaited = self.call_the_roll(choice, tip).awaited();
+        let cause = match self.has_gone_back(choice) {
             true => "the registry has lost some of its state",
             false => "most key nodes have restarted",
         };
@@ -45,40 +64,21 @@ impl Review<'_> {
         } else {
             ""
         };
+        let lacks_a_volume =
+            |node| (self.panel.witnesses.get(node)).is_some_and(|it| it.noted.is_some());
+        let mount = match awaited.iter().any(lacks_a_volume) {
+            true => {
+                "; if one's log asks for its volume, mount that, or delete its note if the disk is gone"
+            }
+            false => "",
+        };
         (!awaited.is_empty()).then(|| {
             format!(
                 "{cause}, and members that have not answered may remember later writes: \
-                 start {}{more}, and mend or undo whatever keeps those from reading their disks",
+                 start {}{more}, and mend or undo whatever keeps those from reading their disks{mount}",
                 named.join(", ")
             )
         })
-    }
-
-    /// † Whether members that have run on since the chosen view would know of any write that others have stored.
-    fn is_known_to_be_last(&self, choice: &Choice, tip: &Header) -> bool {
-        let has_run_on = |node: &NodeId| {
-            let process = self.answer_of(node, choice, tip).and_then(|it| it.unbroken);
-            process.is_some_and(|it| choice.view.seat_of(&it).is_some())
-        };
-        let members = || roll::members(choice.view);
-        let rosters = &self.recovery.order.rosters;
-        2 * members().filter(|it| has_run_on(&it.node)).count() > members().count()
-            && rosters.members_after(choice.view).next().is_none()
-            && Past::of_views(self.known_views()).vouches(has_run_on)
-    }
-
-    fn known_views(&self) -> impl Iterator<Item = &View> {
-        let shown = self.panel.views.iter().map(|it| &*it.view);
-        shown.chain([&*self.recovery.own_view])
-    }
-
-    /// † The unrevoked members of every other view that is known. The chosen one may be from a time when they were
-    /// out, and they may have been let back since.
-    fn members_elsewhere(&self, choice: &Choice) -> BTreeSet<NodeId> {
-        let mut all = BTreeSet::from_iter(self.known_views().flat_map(unrevoked_members));
-        all.extend(self.recovery.order.rosters.members_after(choice.view));
-        unrevoked_members(choice.view).for_each(|it| _ = all.remove(&it));
-        all
     }
 
     /// One that was let back would show a later view, or the proof of one. A revoked node can show no more than that.
@@ -133,8 +133,4 @@ impl Review<'_> {
             unbroken: (has_served && !it.was_paused).then_some(it.id),
         })
     }
-}
-
-fn unrevoked_members(view: &View) -> impl Iterator<Item = NodeId> {
-    (roll::members(view).filter(|it| !view.is_banned(it))).map(|it| it.node)
 }

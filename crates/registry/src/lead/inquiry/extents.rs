@@ -1,7 +1,7 @@
 //! How far a recovery has heard of each branch. A node that later shows more stops the cluster.
 
 use kedge_core::{
-    branches::{Extent, Mark},
+    branches::{Extent, LEAPS, Mark, TermEnd, are_near},
     view::View,
 };
 
@@ -41,6 +41,17 @@ pub(super) fn extents<'a>(
         extent.height = extent.height.max(new.height);
     }
     all
+}
+
+/// Witnesses know of each order that was done and each write that was acknowledged. So a member that has outlived the
+/// others has nothing to tell by its later epochs of the view's branch, nor by the anchor of a block that is `kept`.
+pub(super) fn cover_the_witnessed(all: &mut Vec<Extent>, view: &View, kept: TermEnd) {
+    let extent = entry(all, Extent::of(&view.mark()));
+    // It stays near enough to name that branch.
+    extent.epoch = extent.epoch.max(view.epoch + LEAPS.start / 4);
+    if are_near(kept.term, view.branches.last().map_or(0, |it| it.term)) {
+        extent.height = extent.height.max(kept.height);
+    }
 }
 
 fn entry(all: &mut Vec<Extent>, new: Extent) -> &mut Extent {

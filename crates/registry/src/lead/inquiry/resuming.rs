@@ -15,13 +15,13 @@ use kedge_core::{
 use super::{
     Review, SETTLE_FOR_LOSS, TWO_HISTORIES, Wait,
     evidence::{Evidence, Fact, Verdict, applied_on, mark_on},
-    extents::extents,
+    extents::{cover_the_witnessed, extents},
     histories::{Choice, has_passed},
     witnesses::{Witness, is_revoked},
 };
 use crate::{
     admin::{Loss, Missing},
-    lead::chains::{Chain, Chains, Member, era_of, first_terms},
+    lead::chains::{Chain, Chains, Member, branch_of, era_of, first_terms},
     state::{Leap, NewBranch, NewMember, Onset, Resumption, served_before_a_founding},
 };
 
@@ -88,7 +88,7 @@ impl Review<'_> {
             let heard = heard.map(|it| it.node);
             let weighed = Weighed {
                 chain: earlier.chain([TermEnd { term, height }]).collect(),
-                extents: self.extents(choice.view, &evidence),
+                extents: self.extents(choice.view, &evidence, TermEnd { term, height }),
                 heard: heard.filter(|_| self.inquiry.may_lose).collect(),
                 founding: self.founding(),
                 sure_version,
@@ -169,7 +169,7 @@ impl Review<'_> {
         Ok(resume(tip, Some(way.chain), onset, verdict.version))
     }
 
-    fn extents(&self, view: &View, evidence: &Evidence) -> Vec<Extent> {
+    fn extents(&self, view: &View, evidence: &Evidence, kept: TermEnd) -> Vec<Extent> {
         let state = self.cx.state();
         let shown = self.panel.views.iter().map(|it| &*it.view);
         let views = shown.chain([&*self.recovery.own_view]);
@@ -180,7 +180,12 @@ impl Review<'_> {
         let (told, heard): (Vec<_>, Vec<_>) = evidence.marks.iter().copied().partition(is_hearsay);
         let heard = (heard.into_iter().chain(view_marks)).chain(lacked.map(|it| it.given_at));
         let told = told.into_iter().chain(state.descent.unproven_ends.clone());
-        extents(view, heard, told, views)
+        let mut all = extents(view, heard, told, views);
+        // † Otherwise only a late member could tell of a later order.
+        if state.witnesses().are_in_force() {
+            cover_the_witnessed(&mut all, view, kept);
+        }
+        all
     }
 
     /// For the clients, who go on only if nothing that they saw is lost. After a founding all may.
@@ -456,8 +461,13 @@ impl Review<'_> {
         let newest = eras.filter(|&it| it <= choice.view.era).max();
         let is_unweighed = |it: &Chain| choice.view.has_dropped(&mark_on(it.disk, choice.view));
         shown.retain(|it| Some(era_of(it.tip)) >= newest || is_unweighed(it));
+        let tips = witnesses.values().filter_map(|it| {
+            let own = it.view.and_then(|hash| self.panel.view(&hash));
+            Some((it.tip()?, own.unwrap_or(choice.view)))
+        });
         Chains {
             shown,
+            branches: (tips.map(|(tip, view)| (tip.term, branch_of(tip, view)))).collect(),
             members: members.map(|slot| member(&slot.node)).collect(),
             // † The log may be that of a leader without a quorum, whose successor let a term go on.
             open_term: (self.cx.state().unsure_term().unwrap_or(u64::MAX))
@@ -745,6 +755,7 @@ impl Review<'_> {
             revocations: self.last_revocations(choice),
             member: None,
             claim: None,
+            is_vouched: self.is_vouched(choice, tip),
             branch: group.map(|it| NewBranch {
                 leap: Leap::new(it, self.began_ms(), &mut self.chance("leap")),
                 cause: match self.inquiry.may_lose {

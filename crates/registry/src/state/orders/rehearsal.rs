@@ -69,6 +69,7 @@ impl Rehearsal {
                 policy_epoch: _,
                 vacated: _,
                 ended_tokens: _,
+                fewest_ever: _,
             } = it;
             let Policy {
                 apps,

@@ -213,6 +213,23 @@ fn members_that_have_run_on_answer_for_one_former_member_but_not_for_two() {
     }
 }
 
+/// No view that anyone shows has that minimum.
+#[test]
+fn nor_for_one_that_could_have_gone_on_alone_meanwhile() {
+    let mut world = written(Format::NEWEST, 4);
+    let old = disks(&world);
+    for minimum in [1, 3] {
+        world.must(Action::SetMinNodes(minimum));
+        world.run(2000);
+    }
+    world.must(Action::Revoke(Revocation::Node(world.nodes[3].id())));
+    world.stop_nodes([3]);
+    write_up_to(&mut world, 20);
+    restart_from(&mut world, old);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "members that have not answered");
+}
+
 #[test]
 fn a_folder_whose_note_names_a_later_order_is_no_answer() {
     let mut world = written(Format::NEWEST, 3);
@@ -223,6 +240,11 @@ fn a_folder_whose_note_names_a_later_order_is_no_answer() {
     let order = recover_from(&mut world, &old, 0..3);
     let start = format!("start {:.8}", world.nodes[2].id());
     stays_pending(&mut world, &order, &start);
+    stays_pending(
+        &mut world,
+        &order,
+        "if one's log asks for its volume, mount that",
+    );
     world.nodes[2].script.noted = Some(same);
     await_done(&mut world, &order);
 }

@@ -123,6 +123,57 @@ fn nor_if_that_view_is_the_second_that_it_adopts() {
     assert_eq!(awaited_without(&mut world, &[4]), 1);
 }
 
+/// Those that restarted could have left any history behind.
+#[test]
+fn nobody_is_spared_after_a_restart_for_which_no_running_members_vouched() {
+    for (restarted, awaited) in [(0..1, 0), (0..2, 1)] {
+        let mut world = World::serving(5);
+        world.stop_nodes(restarted.clone());
+        restart_replicas(&mut world);
+        restarted.for_each(|node| drop(world.reboot(node)));
+        world.await_anchors(5000);
+        world.run(1000);
+        assert_eq!(awaited_without(&mut world, &[4]), awaited);
+    }
+}
+
+#[test]
+fn nor_if_only_an_earlier_restart_of_that_probation_had_their_word() {
+    let mut world = World::serving(5);
+    world.script(0..5, |it| it.anchors = false);
+    restart_replicas(&mut world);
+    world.run(2000);
+    world.stop_nodes(0..5);
+    restart_replicas(&mut world);
+    world.script(0..5, |it| it.anchors = true);
+    (0..5).for_each(|node| drop(world.reboot(node)));
+    world.await_anchors(10_000);
+    world.run(1000);
+    assert_eq!(awaited_without(&mut world, &[4]), 1);
+}
+
+#[test]
+fn nor_after_any_restart_from_before_the_raise() {
+    let mut world = World::at_format(5, Format::V7).with_members(5);
+    assert_eq!(awaited_without(&mut world, &[]), 0);
+    world.must(Action::RaiseFormat(Format::V8));
+    world.run(2000);
+    assert_eq!(awaited_without(&mut world, &[4]), 1);
+}
+
+#[test]
+fn nor_after_a_recovery_that_declared_a_replica_dead() {
+    let mut world = World::serving(5);
+    world.kill_replica(4);
+    world.run(1000);
+    let order = world.recovery(|it| it.dead = vec![4]);
+    await_done(&mut world, &order);
+    world.start_replica(4);
+    world.await_anchors(5000);
+    world.run(1000);
+    assert_eq!(awaited_without(&mut world, &[4]), 1);
+}
+
 #[test]
 fn a_status_says_beforehand_whether_a_restart_would_wait() {
     for (off, is_excused) in [(7..7, false), (6..7, false), (5..7, false), (5..7, true)] {

@@ -242,6 +242,91 @@ fn a_power_cut_needs_no_admin_beside_dead_members_and_a_dead_witness() -> Checke
     })
 }
 
+/// The write is on the leader's disk, and perhaps on the sequencer's, when the power fails.
+#[test]
+fn a_power_cut_that_takes_the_leaders_disk_needs_no_accepted_loss() -> Checked {
+    for is_sequencer_quick in [false, true] {
+        let mut stage = witnessed(3, 0)?;
+        stage.are_writing = false;
+        let write = stage.write()?;
+        stage.pass(SECOND)?;
+        let world = &mut stage.world;
+        let [leader, sequencer] =
+            [world.leader(), world.sequencer()].map(|it| world.processes[it.unwrap()].machine);
+        let delays = Vec::from_iter(world.machines.iter().map(|it| it.disk_delay));
+        let is_quick = |it: &usize| *it == leader || (*it == sequencer && is_sequencer_quick);
+        for machine in (0..delays.len()).filter(|it| !is_quick(it)) {
+            world.machines[machine].disk_delay = SECOND;
+        }
+        let put = stage.put();
+        stage
+            .world
+            .begin(PROBE_CLIENT, put, stage.world.sequencer());
+        stage.world.run_for(SECOND / 10)?;
+        stage.world.cut_power(0..delays.len());
+        (stage.world.machines.iter_mut().zip(delays)).for_each(|(it, old)| it.disk_delay = old);
+        stage.strike_as(0, ["err rrr", "rer rrr", "rre rrr"][leader]);
+        stage.pass(5 * SECOND)?;
+        if is_sequencer_quick {
+            stage.serves_nothing()?;
+            stage.order_recovery(stage.office.present, Recover::default())?;
+        }
+        stage.reads_back(write)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_member_that_outlived_the_others_follows_a_plain_recovery() -> Checked {
+    // Whichever is the sequencer has heard of the last anchor first.
+    for outlives in ["... .oo", "... o.o", "... oo."] {
+        let mut stage = witnessed(3, 0)?;
+        stage.are_writing = false;
+        let write = stage.write()?;
+        stage.pass(SECOND)?;
+        stage.strike_as(0, outlives);
+        stage.pass(SECOND)?;
+        // Its new boot gets a seat, in an epoch that the others never see.
+        stage.strike_as(0, &format!("... {}", outlives[4..].replace('.', "r")));
+        stage.pass(2 * SECOND)?;
+        let rest = outlives[4..].replace('o', "r").replace('.', "o");
+        stage.strike_as(0, &format!("eee {rest}"));
+        stage.pass(2 * SECOND)?;
+        let terms = Recover {
+            accept_empty: true,
+            ..Recover::default()
+        };
+        stage.order_recovery(stage.office.present, terms)?;
+        stage.reads_back(write)?;
+        stage.demand_recovery()?;
+        assert_eq!(stage.count(ANY), 1, "{outlives}");
+    }
+    Ok(())
+}
+
+#[test]
+fn without_witnesses_it_objects_with_a_later_order() -> Checked {
+    let mut stage = excused(3, 0)?;
+    stage.are_writing = false;
+    stage.pass(SECOND)?;
+    stage.strike_as(0, "... oo.");
+    stage.pass(SECOND)?;
+    let before = stage.mark();
+    stage.order(
+        0,
+        Action::Revoke(Revocation::Instance(app(0), "thief".into())),
+    )?;
+    stage.pass(2 * SECOND)?;
+    stage.strike_as(before, "bbb rro");
+    stage.pass(2 * SECOND)?;
+    stage.order_recovery(stage.office.present, Recover::default())?;
+    assert_eq!(stage.count(PLAIN), 1);
+    stage.strike_as(0, "... ..r");
+    stage.pass(3 * SECOND)?;
+    assert_eq!(stage.status(0)?.unwrap().objectors.len(), 1);
+    Ok(())
+}
+
 #[test]
 fn after_a_power_cut_silent_members_are_dropped_down_to_the_floor() -> Checked {
     let mut stage = with_witnesses(laid_out(1, 9)?)?;
