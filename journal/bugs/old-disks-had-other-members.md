@@ -42,7 +42,7 @@ Format 7 has no such list. There the registry takes each member for one that has
 
 ## What is left
 The list has only this history's past. If every disk once went back unnoticed, the disks that were given up then can have any members and any minimum. Should they serve again beside one member of today, that member alone has the write.
-The others then see what they would if the replicas had restarted beside one dead member. So only the whole roll closes it. It is a known issue, with the test `known_issue_a_write_on_the_disks_of_a_forgotten_history…`.
+The others then see what they would if the replicas had restarted beside one dead member. I took that to mean that only the whole roll closes it, but [there is a cheaper fix](a-forgotten-history-served-again.md).
 
 ## Two dead members of seven
 They still stop a cluster whose replicas restart, at the default minimum. No rule at the restart can serve that and be safe. In a second run the five are cut off, the admins `node remove` four of them, the two store a write and stop, and the replicas go back. The five see the same.

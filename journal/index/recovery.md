@@ -5,6 +5,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Decisions
 | Entry | Release | Status |
 |---|---|---|
+| [A model of the roll call](../a-model-of-the-roll-call.md) | 0.8.0 | current |
 | [Three seconds after a second region returns](../three-seconds.md) | 0.7.0 | current |
 | [One guarantee against rollbacks](../the-guarantee.md) | 0.7.0 | current |
 | [Slots on duty: a cold start that does not wait for the dead](../slots-on-duty.md) | 0.7.0 | current |
@@ -28,9 +29,12 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 |---|---|---|
 | [The witnesses demanded admins whom no server knew](../bugs/witnesses-demanded-admins-whom-nobody-knew.md) | 0.8.0 | current |
 | [Two recoveries shared their tokens and proposals](../bugs/two-recoveries-shared-their-tokens.md) | 0.8.0 | current |
+| [Three short cuts that the model refuted](../bugs/three-short-cuts-that-the-model-refuted.md) | 0.8.0 | current |
+| [The last member to die objected](../bugs/the-last-member-to-die-objected.md) | 0.8.0 | current |
 | [Steady writes froze a key node's note](../bugs/steady-writes-froze-the-note.md) | 0.8.0 | current |
 | [`status` advised away the last whole disks](../bugs/status-advised-away-the-last-whole-disks.md) | 0.8.0 | current |
 | [Replicas that were declared dead run on with most members](../bugs/replicas-that-were-declared-dead-run-on.md) | 0.8.0 | current |
+| [One lost disk took an accepted loss](../bugs/one-lost-disk-took-an-accepted-loss.md) | 0.8.0 | current |
 | [Old disks had other members, and another minimum](../bugs/old-disks-had-other-members.md) | 0.8.0 | current |
 | [Late news spoilt a plain recovery](../bugs/late-news-spoilt-a-plain-recovery.md) | 0.8.0 | current |
 | [Former admins took the witnesses away](../bugs/former-admins-took-the-witnesses-away.md) | 0.8.0 | current |
@@ -47,7 +51,10 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A loss was shown as everything](../bugs/a-loss-was-shown-as-everything.md) | 0.8.0 | current |
 | [A loss that nobody agreed to](../bugs/a-loss-that-nobody-agreed-to.md) | 0.8.0 | current |
 | [A late mount ended the roll call](../bugs/a-late-mount-ended-the-roll-call.md) | 0.8.0 | current |
+| [A lapsed loss ignored the notes](../bugs/a-lapsed-loss-ignored-the-notes.md) | 0.8.0 | current |
 | [A gap did without members that a rival had used](../bugs/a-gap-did-without-most-members.md) | 0.8.0 | current |
+| [A fork was told by chance](../bugs/a-fork-was-told-by-chance.md) | 0.8.0 | current |
+| [A forgotten history served again](../bugs/a-forgotten-history-served-again.md) | 0.8.0 | current |
 | [A cut-off leader ended a term](../bugs/a-cut-off-leader-ended-a-term.md) | 0.8.0 | current |
 | [A certificate outran its entry in the admin log](../bugs/a-certificate-outran-its-entry.md) | 0.8.0 | current |
 | [What a tester found in the witnesses](../bugs/what-a-tester-found-in-witnesses.md) | 0.7.0 | current |
