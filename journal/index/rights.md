@@ -26,8 +26,10 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [An admin's oldest withdrawal was forgotten](../bugs/the-oldest-withdrawal-was-forgotten.md) | 0.8.0 | current |
 | [The admin log lacked a team's new mapping](../bugs/the-log-lacked-a-teams-new-mapping.md) | 0.8.0 | current |
 | [One group kept a person from what another gave](../bugs/one-group-hid-what-another-gave.md) | 0.8.0 | current |
+| [New apps and roles met old mappings unannounced](../bugs/new-apps-and-roles-met-old-mappings.md) | 0.8.0 | current |
 | [The listed keys drifted from the issuer's, beside a running keeper](../bugs/listed-keys-drifted-from-the-issuers.md) | 0.8.0 | current |
 | [Any CA or certifier could vouch for a keeper](../bugs/anyone-could-vouch-for-a-keeper.md) | 0.8.0 | current |
+| [An unlisted CA hid that two listed ones share clients](../bugs/an-unlisted-ca-hid-a-chain.md) | 0.8.0 | current |
 | [An undated key set let an older file in](../bugs/an-undated-key-set-let-an-older-file-in.md) | 0.8.0 | current |
 | [An agent stayed with a group that had lost its right](../bugs/an-agent-stayed-with-a-narrowed-group.md) | 0.8.0 | current |
 | [A waiting file took clients by an intermediate CA](../bugs/a-waiting-file-took-clients-by-an-intermediate.md) | 0.8.0 | current |
@@ -35,6 +37,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A team's file changed another team's clients](../bugs/a-teams-file-changed-anothers-clients.md) | 0.8.0 | current |
 | [A revoked person kept a certificate from another group](../bugs/a-revoked-person-kept-another-groups-certificate.md) | 0.8.0 | current |
 | [A keeper's `publish` said "Done" before key nodes had saved it](../bugs/a-publish-said-done-unsaved.md) | 0.8.0 | current |
+| [A revocation in a group that was mapped late ended nothing](../bugs/a-late-mapped-group-revoked-nothing.md) | 0.8.0 | current |
 | [One date stood for three things](../bugs/a-keepers-dates-mixed-three-clocks.md) | 0.8.0 | current |
 | [A keeper's certificate ended in silence](../bugs/a-keepers-certificate-ended-in-silence.md) | 0.8.0 | current |
 | [A keeper's certifier was whoever came first](../bugs/a-keeper-was-whoever-came-first.md) | 0.8.0 | current |

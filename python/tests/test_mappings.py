@@ -307,14 +307,18 @@ def test_a_list_matches_by_any_element_and_a_revocation_of_one_stops_its_logins(
     assert app_of(issuer, groups, "bob", f"--app={shop}") == shop
 
 
-def test_a_revoked_person_loses_what_they_have_through_a_thousand_groups(issuer, apps):
-    issuer.trust(f"*/*,app={apps[0]}")
+@pytest.mark.parametrize("mapped_at_login", ["*", "g0"])
+def test_a_revoked_person_loses_what_they_have_through_a_thousand_groups(
+    issuer, apps, mapped_at_login
+):
+    issuer.trust(f"{mapped_at_login}/*,app={apps[0]}")
     profile = issuer.profile([f"g{it}" for it in range(1024)], "ann")
     assert issuer.run("get", "a", profile=profile)[0] == 3
     issuer.must("login", "--out=ann.pem", profile=profile)
     settings = profile.read_text().split("[login]")[0]
     profile.write_text('credential = "ann.pem"\n' + settings)
     read = partial(issuer.run, "get", "a", profile=profile)
+    issuer.trust(f"*/*,app={apps[0]}")
     assert read()[0] == 3
     issuer.must("app", "revoke", apps[0], f"--instance=oidc://{issuer.name}/g1023/ann")
     wait_until(lambda: "has been revoked" in read()[1])

@@ -1,17 +1,18 @@
 //! When one listed CA admits the clients of another, so that revoking that one alone stops nobody.
 
+mod family;
+
 use std::collections::BTreeSet;
 
 use jsonwebtoken::jwk::{Jwk, ThumbprintHash};
 use kedge_core::{
-    ids::Hash,
-    policy::{CaName, ClientCa, ClientId, Policy},
+    ids::{AppName, Hash},
+    policy::{CaName, ClientCa, ClientId, Policy, UriMapping},
 };
-use x509_parser::{
-    certificate::X509Certificate, error::X509Error, extensions::ParsedExtension,
-    oid_registry::OID_PKCS1_RSASSAPSS, parse_x509_certificate,
-};
+use x509_parser::parse_x509_certificate;
 
+pub use self::family::Family;
+use self::family::{HAS_THE_KEY, IS_UNDER, may_have_issued};
 use crate::admin::{Action, Revocation};
 
 /// What vouches for a CA's clients.
@@ -68,35 +69,10 @@ impl Anchor<'_> {
     /// How it vouches for some of the clients that `other` does.
     fn overlap_with(&self, other: &Self) -> Option<&'static str> {
         match self.has_key_of(other) {
-            true => Some("has the same key"),
-            false => (self.is_issued_by(other)).then_some("is an intermediate under it"),
+            true => Some(HAS_THE_KEY),
+            false => (self.is_issued_by(other)).then_some(IS_UNDER),
         }
     }
-}
-
-/// The parser can't check every signature that a node takes. For the others, this goes by whom the certificate names.
-fn may_have_issued(issuer: &X509Certificate<'_>, issued: &X509Certificate<'_>) -> bool {
-    let Err(error) = issued.verify_signature(Some(issuer.public_key())) else {
-        return true;
-    };
-    let own_id = issuer
-        .iter_extensions()
-        .find_map(|it| match it.parsed_extension() {
-            ParsedExtension::SubjectKeyIdentifier(id) => Some(id),
-            _ => None,
-        });
-    let named_id = issued
-        .iter_extensions()
-        .find_map(|it| match it.parsed_extension() {
-            ParsedExtension::AuthorityKeyIdentifier(it) => it.key_identifier.as_ref(),
-            _ => None,
-        });
-    let is_unchecked = error == X509Error::SignatureUnsupportedAlgorithm
-        || issued.signature_algorithm.algorithm == OID_PKCS1_RSASSAPSS;
-    issued.issuer().as_raw() == issuer.subject().as_raw()
-        && own_id
-            .zip(named_id)
-            .map_or(is_unchecked, |(own, named)| own.0 == named.0)
 }
 
 /// Another trusted CA through which some clients of CA `id` would come in after its revocation.
@@ -106,18 +82,55 @@ pub fn other_way_in(policy: &Policy, id: &Hash) -> Option<String> {
     let others = policy.client_cas.iter().filter(|it| it.0 != id);
     // A listing with another audience takes none of its tokens.
     let mut others = others.filter(|it| it.1.tokens().map(|it| &it.audience) == audience);
+    let family = Family::of(policy, ca);
+    let own = family.lineage(ca);
     others.find_map(|(id, other)| {
-        let overlap = |its: &Anchor<'_>| anchors.iter().find_map(|own| its.overlap_with(own));
-        let relation = Anchor::all_of(other).iter().find_map(overlap)?;
+        let has_a_key = Anchor::all_of(other).iter().any(|it| it.is_among(&anchors));
+        let relation = has_a_key.then_some(HAS_THE_KEY);
+        let relation = relation.or_else(|| family.lineage(other).under(&own))?;
         Some(format!("the listed CA {id} {relation}"))
     })
 }
 
-/// Whether `ca` takes some certificates that `other` does, and may decide for them.
-pub fn shadows(ca: &ClientCa, other: &ClientCa) -> bool {
-    let anchors = Anchor::all_of(ca);
-    let is_above = |its: &Anchor<'_>| anchors.iter().any(|own| own.overlap_with(its).is_some());
-    ca.der != other.der && other.tokens().is_none() && Anchor::all_of(other).iter().any(is_above)
+/// Each mapping that spells one of `apps` where a mapping with `{app}` would give it those clients, but that
+/// comes first and gives them to another app.
+pub fn clients_withheld<'a>(
+    policy: &'a Policy,
+    apps: &BTreeSet<&str>,
+) -> Vec<(AppName, &'a UriMapping)> {
+    let mut withheld = Vec::new();
+    let cas = policy.client_cas.values().filter(|_| !apps.is_empty());
+    let all = cas.flat_map(|it| it.uris.mappings().iter());
+    let wide = all.filter(|it| it.app.is_none());
+    let segments = BTreeSet::from_iter(wide.filter_map(UriMapping::app_segment));
+    for ca in policy.client_cas.values().filter(|_| !segments.is_empty()) {
+        let own = ca.uris.mappings();
+        let spells_one = |(_, it): &(usize, &UriMapping)| {
+            let mut spelt = segments
+                .iter()
+                .flat_map(|&at| it.pattern.split('/').nth(at));
+            spelt.any(|it| apps.contains(it))
+        };
+        let suspects = Vec::from_iter(own.iter().enumerate().filter(spells_one));
+        if suspects.is_empty() {
+            continue;
+        }
+        let family = Family::of(policy, ca);
+        let lineage = family.lineage(ca);
+        let others = policy.client_cas.values().filter(|it| it.der != ca.der);
+        let above =
+            Vec::from_iter(others.filter(|it| lineage.under(&family.lineage(it)).is_some()));
+        for (place, mapping) in suspects {
+            let lists = above.iter().map(|it| (it.uris.mappings(), 0));
+            let lists = lists.chain([(own, place + 1)]);
+            let mut taken = BTreeSet::from_iter(
+                lists.flat_map(|(list, from)| list.apps_taken_by(mapping, from)),
+            );
+            taken.retain(|it| apps.contains(it.as_str()));
+            withheld.extend(taken.into_iter().map(|app| (app, mapping)));
+        }
+    }
+    withheld
 }
 
 /// The other listings of its issuer that have one of its keys, under whichever id.

@@ -277,7 +277,7 @@ impl UriMapping {
             && terms(self) != terms(later)
     }
 
-    pub(super) fn app_segment(&self) -> Option<usize> {
+    pub fn app_segment(&self) -> Option<usize> {
         self.pattern.split('/').position(|it| it == "{app}")
     }
 

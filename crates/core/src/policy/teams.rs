@@ -88,16 +88,26 @@ impl Mappings {
 
     /// Each that gives another app than `wide` would by its `{app}`, with the one that `wide` would give.
     fn apps_taken_from(&self, wide: &UriMapping) -> impl Iterator<Item = (AppName, usize)> {
-        wide.app_segment().into_iter().flat_map(move |segment| {
-            self.overriding(wide).filter_map(move |(at, first)| {
-                let app: AppName = first.pattern.split('/').nth(segment)?.parse().ok()?;
-                (!first.is_choice && first.app.as_ref() != Some(&app)).then_some((app, at))
-            })
+        wide.app_segment().into_iter().flat_map(move |_| {
+            (self.overriding(wide)).filter_map(move |(at, it)| Some((it.app_taken_from(wide)?, at)))
         })
+    }
+
+    /// The apps whose clients `first` takes by coming before those with `{app}` from this place on.
+    pub fn apps_taken_by(&self, first: &UriMapping, from: usize) -> impl Iterator<Item = AppName> {
+        let later = self.overlapping(&first.pattern).into_iter();
+        (later.filter(move |at| *at >= from)).filter_map(|at| first.app_taken_from(&self[at]))
     }
 }
 
 impl UriMapping {
+    /// The app that its pattern spells where `wide` has `{app}`, unless it gives that one too.
+    fn app_taken_from(&self, wide: &Self) -> Option<AppName> {
+        let spelt = self.pattern.split('/').nth(wide.app_segment()?)?;
+        let app: AppName = spelt.parse().ok()?;
+        (!self.is_choice && self.app.as_ref() != Some(&app)).then_some(app)
+    }
+
     /// Whether, by coming first, it could take a client from `theirs`. Of one with `{app}`, only the `others`' count.
     pub fn may_take_from(&self, theirs: &Self, others: &BTreeSet<&str>) -> bool {
         let app = (theirs.app_segment()).and_then(|at| self.pattern.split('/').nth(at));

@@ -12,8 +12,6 @@ use crate::{
 
 /// More than one list of a token can have.
 const MAX_OTHER_NAMES: usize = 8192;
-/// A certificate has more only if mappings match them. Each takes 11 bytes of it.
-const USUAL_ALIASES: usize = 64;
 
 impl Policy {
     /// † Refuses a client of CA `hash` that is revoked under another listing of its issuer.
@@ -54,8 +52,7 @@ impl Policy {
         let (mapped, unmapped): (Vec<_>, Vec<_>) = names.partition(|name| {
             ClientUri::parse(name).is_ok_and(|it| self.callers_with(it).next().is_some())
         });
-        let count = mapped.len().clamp(USUAL_ALIASES, MAX_URIS_A_TOKEN);
-        let names = mapped.into_iter().chain(unmapped).take(count);
+        let names = mapped.into_iter().chain(unmapped).take(MAX_URIS_A_TOKEN);
         Ok(names.map(|it| ClientId::of(it)).collect())
     }
 

@@ -138,8 +138,8 @@ impl Command {
                 let action = Action::Revoke(Revocation::ClientCa(id));
                 if let Some(why) = other_way_in(&status.view.policy, &id).filter(|_| !only) {
                     bail!(
-                        "nothing was revoked, since clients of this CA would still be served: {why}. \
-                         Revoke both, the first with --only"
+                        "nothing was revoked, since clients of this CA could still be served: {why}. \
+                         Revoke this one with --only, and then that one unless it is to stay"
                     );
                 }
                 let report = proposal::order_at(operator, action, &status)?;
@@ -147,7 +147,7 @@ impl Command {
                 let now = Registry::connect(operator)?.status(operator)?;
                 if let Some(why) = other_way_in(&now.view.policy, &id).filter(|_| !only) {
                     bail!(
-                        "it is revoked, but its clients are still served, since meanwhile {why}. Revoke that one too"
+                        "it is revoked, but its clients may still be served, since meanwhile {why}. Revoke that one too, unless it is to stay"
                     );
                 }
                 Ok(report)

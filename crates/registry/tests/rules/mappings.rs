@@ -1,14 +1,14 @@
 //! What an order for a CA's mappings does to other apps' clients.
 
 use kedge_core::{
-    ids::Hash,
-    policy::{ClientCa, Mappings, UriMapping, UriScheme},
+    ids::{AppName, Hash},
+    policy::{ClientCa, Grant, Mappings, Right, Role, UriMapping, UriScheme},
 };
 use kedge_registry::admin::*;
 
 use crate::{
     orders::create,
-    proposals::{propose, refusal},
+    proposals::{add_issuer, propose, refusal},
     world::World,
 };
 
@@ -64,12 +64,86 @@ const INTERMEDIATE: &str = "\
     03551d130101ff040530030101ff300506032b657003410029747f4f8afe1186732ff9bc11d7be67a7e869355255\
     eda4a4aedb8841f8dc56a2a3a656e1aa2759ebe0190c17ef4e2d9fab665a1622373ea872a10cf356d501";
 
+fn listing(der: &str, text: &str) -> Action {
+    let uris = UriScheme::Mapped(list(text));
+    Action::AddClientCa(ClientCa::new(hex::decode(der).unwrap(), uris))
+}
+
+#[test]
+fn a_proposal_ends_once_a_ca_above_or_under_its_own_has_other_mappings() {
+    let as_file: fn(&str, &str) -> Action = |der, text| {
+        let ca = Hash::of_bytes(&hex::decode(der).unwrap());
+        Action::ApplyPolicy(Settings::new(&[Setting::Mappings(ca, list(text))]))
+    };
+    for order in [listing, as_file] {
+        for [waiting, passing] in [[INTERMEDIATE, ROOT], [ROOT, INTERMEDIATE]] {
+            let mut world = World::serving(3);
+            world.must(create(&["shop", "bill"]));
+            world.must(listing(ROOT, "a/a=shop"));
+            world.must(listing(INTERMEDIATE, "b/b=shop"));
+            let stale = propose(&mut world, order(waiting, "jobs/*=shop"));
+            let unrelated = propose(&mut world, adding("jobs/*=shop"));
+            world.must(order(passing, "jobs/bill=bill"));
+            assert_eq!(refusal(&mut world, &stale).unwrap(), CHANGED_SINCE);
+            assert_eq!(refusal(&mut world, &unrelated), None);
+            let lost = order(waiting, "jobs/*=shop").outlook(&world.view());
+            assert!(lost.takes_away.iter().any(|it| it.contains("jobs/bill")));
+        }
+    }
+}
+
+#[test]
+fn the_signers_of_a_new_app_have_seen_who_has_its_clients() {
+    let mut world = World::serving(3);
+    world.must(create(&["shop"]));
+    world.must(adding("{app}/*"));
+    let [stale, other] = ["bill", "web"].map(|it| propose(&mut world, create(&[it])));
+    world.must(applying("bill/*=shop {app}/*"));
+    assert_eq!(refusal(&mut world, &stale).unwrap(), CHANGED_SINCE);
+    assert_eq!(refusal(&mut world, &other), None);
+    let lost = create(&["bill"]).outlook(&world.view()).takes_away;
+    assert!(lost[0].starts_with("app bill's clients that match x://bill/*,app=shop"));
+}
+
+#[test]
+fn a_plan_names_the_groups_that_a_new_role_or_app_makes_count() {
+    let name = |it: &str| it.parse::<AppName>().unwrap();
+    let mut world = World::serving(3);
+    world.must(create(&["shop", "pay", "old"]));
+    world.must(Action::Revoke(Revocation::App(name("old"))));
+    let Action::AddClientCa(mut ca) = add_issuer("sso", 1) else {
+        unreachable!()
+    };
+    let mut groups =
+        list("devs/*=shop oncall/*=pay design/*=design old/*=old {role}/*=shop").to_vec();
+    groups[1].role = Some(name("oncall"));
+    (ca.uris, ca.named.as_mut().unwrap().keeper) = (UriScheme::Mapped(groups.into()), None);
+    world.must(Action::AddClientCa(ca));
+    let (right, prefix) = (Right::Read, String::new());
+    let grants = Some(Role([Grant { right, prefix }].into()));
+    let role = |app, its| Setting::Role(name(app), name(its), grants.clone());
+    let file = |setting| Action::ApplyPolicy(Settings::new(&[setting]));
+    for (order, group) in [
+        (
+            Action::SetRole(name("pay"), name("oncall"), grants.clone()),
+            Some("oncall"),
+        ),
+        (file(role("pay", "oncall")), Some("oncall")),
+        (file(role("shop", "oncall")), Some("{role}")),
+        (file(role("pay", "other")), None),
+        (create(&["design"]), Some("design")),
+        (create(&["other"]), None),
+        (Action::Restore(Revocation::App(name("old"))), Some("old")),
+    ] {
+        let lost = order.outlook(&world.view()).takes_away;
+        let logins = lost.iter().filter_map(|it| it.split("both x://").nth(1));
+        let groups = logins.filter_map(|it| it.split('/').next());
+        assert_eq!(Vec::from_iter(groups), Vec::from_iter(group), "{order}");
+    }
+}
+
 #[test]
 fn nor_does_a_proposal_for_an_intermediate_take_them_from_its_root() {
-    let listing = |der, text| {
-        let uris = UriScheme::Mapped(list(text));
-        Action::AddClientCa(ClientCa::new(hex::decode(der).unwrap(), uris))
-    };
     for is_listed in [true, false] {
         let mut world = World::serving(3);
         world.must(create(&["shop"]));

@@ -68,6 +68,7 @@ impl Difference {
             }
         }
         let team = Team::of(listed, policy);
+        team.iter().try_for_each(|it| it.check_new_apps(file))?;
         for (id, entry) in &file.cas {
             difference.compare_mappings(id, entry, team.as_ref(), view)?;
         }

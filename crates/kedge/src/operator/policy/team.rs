@@ -6,8 +6,8 @@ use kedge_core::{
     ids::AppName,
     policy::{ClientCa, Fate, Mappings, Policy, UriMapping},
 };
-use kedge_import::policy::{CaEntry, Mistake};
-use kedge_registry::overlap::shadows;
+use kedge_import::policy::{CaEntry, Mistake, PolicyFile};
+use kedge_registry::overlap::{Family, clients_withheld};
 use toml::Spanned;
 
 pub struct Team<'a> {
@@ -70,6 +70,24 @@ impl<'a> Team<'a> {
         }
     }
 
+    /// † Its new app's clients would read another team's secrets as their own, and store theirs among them.
+    pub fn check_new_apps(&self, file: &PolicyFile) -> Result<(), Mistake> {
+        let new = (self.apps.iter()).filter(|it| !self.policy.apps.contains_key(it));
+        let withheld = clients_withheld(self.policy, &new.map(|it| it.as_str()).collect());
+        let of_others = withheld.iter().find(|it| !self.owns(it.1));
+        let place = |app| file.apps.keys().find(|it| it.get_ref() == app);
+        match of_others.and_then(|(app, theirs)| Some((place(app)?, theirs))) {
+            Some((app, theirs)) if self.doubt.is_none() => {
+                let why = format!(
+                    "{theirs}, which is not this file's, would keep clients of the new app {app}; \
+                     have that removed first, or run `kedge app create {app}` if it is meant"
+                );
+                Err(Mistake::new(app, why))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn owns(&self, mapping: &UriMapping) -> bool {
         (mapping.app.as_ref()).is_some_and(|it| self.apps.contains(it))
     }
@@ -89,7 +107,14 @@ impl<'a> Team<'a> {
         })?;
         // An intermediate's mappings decide before its root's, but for the clients that it had already.
         let is_new = |it: &(usize, &UriMapping)| old.first_match(&it.1.pattern).is_none();
-        for other in self.policy.client_cas.values().filter(|it| shadows(ca, it)) {
+        let family = Family::of(self.policy, ca);
+        let lineage = family.lineage(ca);
+        let others = self
+            .policy
+            .client_cas
+            .values()
+            .filter(|it| it.der != ca.der);
+        for other in others.filter(|it| lineage.under(&family.lineage(it)).is_some()) {
             for (index, mapping) in mine.iter().enumerate().filter(is_new) {
                 let mut near = other.uris.mappings().overriding(mapping).map(|it| it.1);
                 let is_others =
@@ -125,11 +150,12 @@ fn why_not_its_own(mapping: &UriMapping) -> String {
 mod tests {
     use kedge_core::{
         format::Format,
+        ids::Hash,
         policy::{PolicyChange, UriScheme},
         trust::TrustRoot,
     };
-    use kedge_import::policy::PolicyFile;
-    use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+    use kedge_registry::overlap::other_way_in;
+    use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
     use super::*;
     use crate::operator::naming::parse_mapping;
@@ -183,20 +209,83 @@ mod tests {
         assert_eq!(as_shop(&policy, b"ca", old, taking), Ok(list(taking)));
     }
 
+    type Ca = CertifiedIssuer<'static, KeyPair>;
+
+    fn certify(name: &str, issuer: Option<&Ca>, path_length: u8) -> Ca {
+        let (mut params, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(path_length));
+        params.distinguished_name.push(DnType::CommonName, name);
+        match issuer {
+            Some(issuer) => Ca::signed_by(params, key, issuer).unwrap(),
+            None => Ca::self_signed(params, key).unwrap(),
+        }
+    }
+
+    fn add(policy: &mut Policy, ca: &Ca, mappings: &str) {
+        let ca = ClientCa::new(ca.der().to_vec(), UriScheme::Mapped(list(mappings)));
+        policy.apply(PolicyChange::AddClientCa(ca));
+    }
+
     #[test]
     fn an_intermediates_list_takes_no_client_from_its_roots() {
-        let mut params = CertificateParams::default();
-        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        let key = || KeyPair::generate().unwrap();
-        let root = CertifiedIssuer::self_signed(params.clone(), key()).unwrap();
-        let (near, mut policy) = (params.signed_by(&key(), &root).unwrap(), with_apps());
-        let theirs = UriScheme::Mapped(list("b/job,app=bill {app}/*"));
-        let root = ClientCa::new(root.der().to_vec(), theirs);
-        policy.apply(PolicyChange::AddClientCa(root));
-        let apply = |own| as_shop(&policy, near.der(), "s/a,app=shop", own);
-        for own in ["b/*,app=shop", "bill/api,app=shop"] {
-            assert!(apply(own).unwrap_err().contains("would take clients"));
+        let root = certify("root", None, 2);
+        let middle = certify("middle", Some(&root), 1);
+        for (issuer, is_listed) in [(&root, false), (&middle, false), (&middle, true)] {
+            let (near, mut policy) = (certify("near", Some(issuer), 0), with_apps());
+            add(&mut policy, &root, "b/job,app=bill {app}/*");
+            if is_listed {
+                add(&mut policy, &middle, "m/m/m,app=bill");
+            }
+            let apply = |own| as_shop(&policy, near.der(), "s/a,app=shop", own);
+            for own in ["b/*,app=shop", "bill/api,app=shop"] {
+                assert!(apply(own).unwrap_err().contains("would take clients"));
+            }
+            assert!(apply("shop/api,app=shop,write").is_ok());
         }
-        assert!(apply("shop/api,app=shop,write").is_ok());
+    }
+
+    #[test]
+    fn a_ca_may_be_under_another_unless_their_certificates_rule_that_out() {
+        let (root, stranger) = (certify("root", None, 9), certify("stranger", None, 9));
+        let (middle, flat) = (certify("middle", Some(&root), 9), certify("flat", None, 1));
+        let [near, sibling] = ["near", "sibling"].map(|it| certify(it, Some(&middle), 9));
+        let leaf = certify("leaf", Some(&near), 9);
+        // Whether the first one's clients may come in through one of the others.
+        for (listed, has_way_in) in [
+            (&[&root, &near][..], true),
+            (&[&middle, &leaf], true),
+            (&[&stranger, &near], true),
+            (&[&stranger, &near, &middle], true),
+            (&[&stranger, &near, &middle, &root], false),
+            (&[&near, &root], false),
+            (&[&near, &sibling], false),
+            (&[&leaf, &near], false),
+            (&[&flat, &near], false),
+        ] {
+            let mut policy = with_apps();
+            listed.iter().for_each(|it| add(&mut policy, it, "{app}/*"));
+            let way_in = other_way_in(&policy, &Hash::of_bytes(listed[0].der()));
+            assert_eq!(way_in.is_some(), has_way_in, "{way_in:?}");
+        }
+    }
+
+    #[test]
+    fn a_teams_file_makes_no_app_whose_clients_another_team_has() {
+        let root = certify("root", None, 2);
+        let near = certify("near", Some(&root), 0);
+        for (roots, nears, is_refused) in [
+            ("web/*,app=bill {app}/*", "n/n,app=bill", true),
+            ("{app}/*", "web/api,app=bill", true),
+            ("web/*,app=shop {app}/*", "n/n,app=bill", false),
+            ("{app}/a web/*,app=bill", "a/web,app=bill", false),
+        ] {
+            let mut policy = with_apps();
+            add(&mut policy, &root, roots);
+            add(&mut policy, &near, nears);
+            let file = PolicyFile::parse("[apps.shop]\n[apps.web]");
+            let file = file.map_err(|it| it.why).unwrap();
+            let team = Team::of(file.apps.keys().map(Spanned::get_ref).collect(), &policy);
+            assert_eq!(team.unwrap().check_new_apps(&file).is_err(), is_refused);
+        }
     }
 }

@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{
     operator::{Operator, Registry, origin, proposal::Change},
-    report::{Report, count},
+    report::{Report, count, one_line},
 };
 
 const CARRIED_OUT: &str =
@@ -67,6 +67,12 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
         _ => at(epoch, Some(action)),
     };
     ensure!(!was_earlier, CARRIED_OUT);
+    // With a threshold of one nobody has seen its plan, and nobody expects a loss of it.
+    if let Action::CreateApps(_) = action {
+        for lost in &before.takes_away {
+            eprintln!("kedge: this takes away {}", one_line(lost));
+        }
+    }
     once_saved(vec![shown], outcome(action, before.changes, epoch))
 }
 

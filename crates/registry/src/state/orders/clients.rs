@@ -11,13 +11,11 @@ use kedge_core::{
 };
 
 use super::{
+    arrivals::{ambiguous_login, mappings_of_rival_groups},
     plan::{Planned, Planner, Step, unfit_unless},
     signed::require,
 };
-use crate::{
-    admin::Certify,
-    overlap::{shadows, twins_of},
-};
+use crate::{admin::Certify, overlap::twins_of};
 
 const MAX_CLIENT_CAS: usize = 64;
 
@@ -40,12 +38,10 @@ impl Planner<'_> {
             )
         });
         self.rests_on_kin(new);
-        self.rests_on_apps_passed_over(new);
+        self.heed_neighbours(new);
         (self.plan.topics).extend(self.state.topics_of_keys(new, false));
         self.takes_away(now.into_iter().flat_map(|now| losses(now, new)));
         self.takes_away(is_revoked.then(|| format!("the revocation of {subject}")));
-        self.note_shadows(new);
-        self.note_revoked_roots(new);
         self.state.check_named(new)?;
         require(
             policy.client_cas.len() < MAX_CLIENT_CAS
@@ -77,76 +73,6 @@ impl Planner<'_> {
         }
         steps.push(Step::Set(self.state.listing(new.clone())));
         self.within_limits(steps)
-    }
-
-    /// † A mapping for a namespace that was nobody's when it was proposed must not take the clients of an app that is made meanwhile.
-    fn rests_on_apps_passed_over(&mut self, new: &ClientCa) {
-        let is_in_basis = self.view.format >= Format::V8;
-        if !is_in_basis && !self.is_preview {
-            return;
-        }
-        let (policy, none) = (self.policy, Mappings::default());
-        let now = policy.client_cas.get(&Hash::of_bytes(&new.der));
-        let (mappings, old) = (new.uris.mappings(), now.map(|it| it.uris.mappings()));
-        let mut passed = (old.map(|it| mappings.apps_passed_over(it))).unwrap_or_default();
-        passed.retain(|it| policy.apps.contains_key(&it.0));
-        for other in policy.client_cas.values().filter(|it| it.der != new.der) {
-            let mut more =
-                mappings.apps_passed_over_in(other.uris.mappings(), old.unwrap_or(&none));
-            more.retain(|it| policy.apps.contains_key(&it.0));
-            // It checks signatures, so it comes last.
-            if !more.is_empty() && shadows(new, other) {
-                passed.append(&mut more);
-            }
-        }
-        if is_in_basis && !passed.is_empty() {
-            let outlook = &self.plan.outlook;
-            self.rests_on((outlook.basis, &passed), outlook.changes);
-        }
-        self.takes_away(
-            (passed.iter())
-                .map(|(app, at)| format!("app {app}'s clients that match {}", mappings[*at])),
-        );
-    }
-
-    /// A client that two listings take goes by only one's mappings.
-    pub(super) fn note_shadows(&mut self, new: &ClientCa) {
-        let (policy, hash) = (self.policy, Hash::of_bytes(&new.der));
-        let now = policy.client_cas.get(&hash).map(|it| &**it);
-        let is_preview = self.is_preview;
-        for (id, other) in policy.client_cas.iter().filter(|_| is_preview) {
-            let [before, after] = [now, Some(new)].map(|ca| {
-                let ca = ca.filter(|it| shadows(it, other));
-                ca.map_or_else(Mappings::default, |it| it.uris.mappings().clone())
-            });
-            let [lost, gained] = match now.is_some_and(|it| it.roots().eq(new.roots())) {
-                true => [before.without(&after), after.without(&before)],
-                false => [before, after],
-            };
-            self.takes_away(other.uris.mappings().iter().flat_map(|theirs| {
-                let first = gained.overriding(theirs).map(move |(_, own)| {
-                    format!("the mapping {theirs}, where {own} of CA {hash:.16} may match first")
-                });
-                first.chain(lost.overriding(theirs).map(move |(_, own)| {
-                    format!("the mapping {own}, where {theirs} of CA {id:.16} may match instead")
-                }))
-            }));
-        }
-    }
-
-    /// † `ca revoke --only` spares a CA under the revoked one, whose new mappings can let more of those clients in.
-    fn note_revoked_roots(&mut self, new: &ClientCa) {
-        let (policy, is_preview) = (self.policy, self.is_preview);
-        let had = (policy.client_cas.get(&Hash::of_bytes(&new.der)))
-            .map_or_else(Mappings::default, |it| it.uris.mappings().clone());
-        for (id, _) in (policy.revoked_cas.iter()).filter(|it| is_preview && shadows(new, it.1)) {
-            let gained = new.uris.mappings().iter().filter(|it| !had.contains(it));
-            self.takes_away(gained.map(|it| {
-                format!(
-                    "the revocation of client CA {id}, for those of its clients that match {it}"
-                )
-            }));
-        }
     }
 
     /// Its keys may have been withdrawn or revoked meanwhile under another listing.
@@ -218,10 +144,8 @@ impl Planner<'_> {
         })?;
         let mut new = ClientCa::clone(now);
         new.uris = uris;
-        self.rests_on_apps_passed_over(&new);
+        self.heed_neighbours(&new);
         self.takes_away([now].into_iter().flat_map(|now| losses(now, &new)));
-        self.note_shadows(&new);
-        self.note_revoked_roots(&new);
         Ok(vec![Step::Set(PolicyChange::AddClientCa(new))])
     }
 
@@ -270,30 +194,19 @@ fn losses<'a>(now: &'a ClientCa, new: &'a ClientCa) -> impl Iterator<Item = Stri
     let former = keeper(now).filter(|_| keeper(now) != keeper(new));
     lost.extend(former.map(|it| format!("the keeper {it}")));
     lost.extend((now.renews() && !new.renews()).then(|| "every renewed certificate".into()));
-    // Kubernetes has no lists among its own claims.
-    let mut claims = new.tokens().into_iter().flat_map(|it| &it.claims);
-    let may_have_lists = claims.any(|it| !it.starts_with("/kubernetes.io/"));
-    let of_lists = move |(old, new)| {
-        let logins = may_have_lists.then(|| ambiguous_logins(old, new));
-        (lost_mappings(old, new).chain(moved_clients(old, new))).chain(logins.into_iter().flatten())
+    let of_lists = move |(old, kept)| {
+        (lost_mappings(old, kept).chain(moved_clients(old, kept))).chain(ambiguous_logins(old, new))
     };
     lists.into_iter().flat_map(of_lists).chain(lost)
 }
 
-/// A token whose list gives several apps must name one. Nothing says which elements come together.
-fn ambiguous_logins<'a>(old: &'a Mappings, new: &'a Mappings) -> impl Iterator<Item = String> {
-    let plain = || new.iter().filter(|it| !it.is_choice);
-    let first_app = plain().next().and_then(|it| it.app.as_ref());
-    let has_several = plain().any(|it| it.app.is_none() || it.app.as_ref() != first_app);
+/// A token whose list gives several apps must name one.
+fn ambiguous_logins<'a>(old: &'a Mappings, new: &'a ClientCa) -> impl Iterator<Item = String> {
     let gives_anew = move |it: &&UriMapping| {
         let was = old.first_match(&it.pattern);
-        has_several
-            && was.is_none_or(|was| was.app != it.app || was.role != it.role)
-            && !old.contains(it)
+        was.is_none_or(|was| was.app != it.app || was.role != it.role) && !old.contains(it)
     };
-    (plain().filter(gives_anew)).map(|it| {
-        format!("the logins that name no app, if their token has a list that matches both {it} and another app's mapping")
-    })
+    (mappings_of_rival_groups(new).filter(gives_anew)).map(ambiguous_login)
 }
 
 /// The clients of a mapping that is gone go by the next match, which may be another app's.

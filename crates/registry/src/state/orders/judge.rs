@@ -131,7 +131,10 @@ impl State {
             plan: Plan::default(),
         };
         match planner.steps_of(&signed.order.action) {
-            Ok(steps) => planner.plan.steps = steps,
+            Ok(steps) => {
+                planner.heed_arrivals(&steps);
+                planner.plan.steps = steps;
+            }
             Err(refusal) => planner.plan.refusal = Some(refusal),
         }
         // † The era ends most proposals, but recoveries that know nothing of each other may begin the same.

@@ -7,12 +7,14 @@
 
 mod admins;
 mod apps;
+mod arrivals;
 mod clients;
 mod commit;
 mod custody;
 mod descriptions;
 mod destruction;
 mod judge;
+mod neighbours;
 mod plan;
 mod rehearsal;
 mod revocations;

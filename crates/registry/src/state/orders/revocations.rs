@@ -90,7 +90,7 @@ impl Planner<'_> {
                     Subject::ClientCa(hash) => {
                         if let Some(ca) = policy.revoked_cas.get(hash) {
                             self.rests_on_kin(ca);
-                            self.note_shadows(ca);
+                            self.heed_neighbours(ca);
                         }
                         steps.extend(self.restore_ca(hash)?)
                     }
