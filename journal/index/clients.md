@@ -41,6 +41,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [Python stayed with a group that had lost its right](../bugs/python-never-chose-again.md) | 0.8.0 | current |
 | [One node's UDP stood for every node's](../bugs/one-regions-udp-stood-for-all.md) | 0.8.0 | current |
 | [After an outage, an agent with a good certificate answered 403](../bugs/forbidden-after-an-outage.md) | 0.8.0 | current |
 | [Replicas signed certificates that reached nobody](../bugs/certificates-for-nobody.md) | 0.8.0 | current |

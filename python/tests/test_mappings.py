@@ -10,6 +10,7 @@ from pathlib import Path
 from threading import Thread
 
 import jwt
+import kedge
 import pytest
 import requests
 from conftest import KEDGE, PATIENCE, running, wait_until
@@ -305,6 +306,23 @@ def test_a_list_matches_by_any_element_and_a_revocation_of_one_stops_its_logins(
     issuer.must("app", "revoke", shop, f"--instance=oidc://{issuer.name}/ops/ann")
     assert "has been revoked" in app_of(issuer, groups, "ann", f"--app={bill}")
     assert app_of(issuer, groups, "bob", f"--app={shop}") == shop
+
+
+def test_a_running_client_moves_to_the_group_that_still_gives_it_a_right(issuer, apps):
+    def give_write_to(writer, other):
+        issuer.trust(f"{writer}/*,app={apps[0]},write", f"{other}/*,app={apps[0]}")
+
+    def writes():
+        with suppress(kedge.Forbidden):
+            return client.put("name", "value")
+
+    give_write_to("devs", "oncall")
+    profile = issuer.profile(["devs", "oncall"], "ann")
+    with kedge.Client.login(profile, executable=KEDGE) as client:
+        wait_until(writes)
+        give_write_to("oncall", "devs")
+        wait_until(lambda: not writes())
+        wait_until(writes)
 
 
 @pytest.mark.parametrize("mapped_at_login", ["*", "g0"])

@@ -157,6 +157,11 @@ impl Credential {
         })
     }
 
+    /// If its login chose among groups: how long after that a refusal is a reason to choose again.
+    pub fn choice_pause(&self) -> Option<Duration> {
+        self.has_aliases().then_some(CHOICE_PAUSE)
+    }
+
     /// Whether its login chose among the elements of a list.
     fn has_aliases(&self) -> bool {
         let is_it = |oid: &Oid<'_>| oid.iter().is_some_and(|it| it.eq(ALIASES_OID));
@@ -234,7 +239,7 @@ pub(crate) async fn keep_logged_in(
                 .term()
                 .map_or(LONGEST_PAUSE, |it| it.renewal_after());
         session.note(&credential);
-        let choose_at = credential.has_aliases().then(|| uptime() + CHOICE_PAUSE);
+        let choose_at = credential.choice_pause().map(|it| uptime() + it);
         // Its end is in whole seconds, and counts from before it came.
         let lifetime_ms = credential
             .term()

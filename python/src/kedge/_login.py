@@ -4,6 +4,7 @@ Python's own library can neither make a key nor seal a token."""
 import hashlib
 import json
 import logging
+import math
 import os
 import random
 import ssl
@@ -52,6 +53,7 @@ class _Local:
 class Login:
     urls: Sequence[str] = ()
     _renew_at: float
+    _choice_pause = math.inf
 
     def __init__(self, profile: FilePath, executable: FilePath) -> None:
         path = os.path.abspath(profile)
@@ -80,6 +82,9 @@ class Login:
 
     def doubt(self) -> None:
         self._renew_at = min(self._renew_at, self._urgent_at)
+
+    def choose_again(self) -> None:
+        self._renew_at = min(self._renew_at, self._choose_at)
 
     def current(self) -> ssl.SSLContext:
         self._keep_here()
@@ -120,6 +125,7 @@ class Login:
         # Before they are read, so that no change is missed.
         self._stamps = stamps(self._files)
         self._urgent_at = time.time() + _URGENT_PAUSE * random.uniform(0.5, 1)
+        self._choose_at = time.time() + self._choice_pause
         try:
             ran = subprocess.run(
                 self._command,
@@ -160,6 +166,9 @@ class Login:
         self._ends_at = datetime.fromisoformat(answer["expires"]).timestamp()
         self._period: float = answer["renew_in_seconds"]
         self._renew_at = time.time() + self._period
+        # Only a login that chose among groups has one.
+        self._choice_pause = answer.get("choose_in_seconds") or math.inf
+        self._choose_at = time.time() + self._choice_pause
         self._sweep_at = time.time() + min(_GRACE, self._period / 2)
 
     def _log_in_if_due(self) -> None:

@@ -106,6 +106,9 @@ class Directory(Protocol):
     def doubt(self) -> None:
         """Those nodes do not serve, or they refuse that certificate."""
 
+    def choose_again(self) -> None:
+        """A request was forbidden, and another of its token's groups may allow it."""
+
     def await_certificate(self, deadline: float) -> None:
         """Raises unless it has one that is good by then."""
 
@@ -521,6 +524,8 @@ class Transport:
         if asked.isdecimal() and may_pass(error) and "Kedge-Series" not in error.birth:
             error.retry_after = int(asked)
             server.past_rate_until[kind] = time.monotonic() + int(asked)
+        if self._directory and isinstance(error, Forbidden):
+            self._directory.choose_again()
         if error.reason == "reconnect":
             self._servers.close()
         return error

@@ -89,6 +89,7 @@ async fn log_in(
     let mut json = json!({
         "expires": expires,
         "renew_in_seconds": renew_in.as_secs_f64(),
+        "choose_in_seconds": credential.choice_pause().map(|it| it.as_secs_f64()),
         "unsaved": unsaved,
         "ca": profile.ca_pem(),
         "nodes": profile.seeds,
