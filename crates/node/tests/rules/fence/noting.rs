@@ -52,3 +52,19 @@ fn a_roll_call_does_not_take_a_stored_write_out_of_it() {
     }
     assert_eq!(noted_version(&mut script), None);
 }
+
+#[test]
+fn a_block_that_is_given_up_during_its_sync_is_not_acknowledged() {
+    let mut script = Script::serving();
+    script.held_syncs = Some(Vec::new());
+    let dropped = next_write(&script);
+    script.spread(&dropped);
+    script.begin_term(SEQUENCER);
+    let next = next_write(&script);
+    script.spread(&next);
+    for _ in 0..2 {
+        script.finish_syncs();
+        script.pass(10 * MOMENT);
+    }
+    assert!(script.has_acked(&next) && !script.has_acked(&dropped));
+}
