@@ -17,8 +17,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kedge_core::ids::{ClusterId, NodeId};
+use kedge_core::{
+    format::Format,
+    ids::{ClusterId, NodeId},
+};
 use kedge_folder::Folder;
+use kedge_node::Reached;
 use parking_lot::Mutex;
 
 /// A busy log is synced thousands of times a second, and those syncs share a write of the note.
@@ -67,7 +71,7 @@ impl Kind {
         Self {
             name: format!("reached-node-{node:.8}"),
             heading: format!(
-                "The term, version and epoch that node {node} of cluster {cluster} has stored:\n"
+                "The term, version, epoch and format that node {node} of cluster {cluster} has stored:\n"
             ),
             otherwise: "a missing volume would pass for an emptied disk",
         }
@@ -107,6 +111,23 @@ impl<const N: usize> Note<N> {
     pub(crate) fn is_kept(&self) -> bool {
         self.place.is_kept.load(Relaxed)
     }
+}
+
+pub(crate) type NodeNote = Note<4>;
+
+impl NodeNote {
+    pub(crate) fn note(&self, reached: Reached, format: Format) {
+        let [term, version, epoch] = reached.into();
+        self.write([term, version, epoch, format.0.into()]);
+    }
+}
+
+/// What a key node has noted, and the highest format that it has seen. Its own folder says `seen`.
+pub(crate) fn recalled(noted: Option<Rank<4>>, seen: Format) -> (Reached, Format) {
+    let [term, version, epoch, format] = noted.unwrap_or_default();
+    // † A read-only folder stays at the format of its first day, and the node would keep its noted epoch from a recovery.
+    let format = seen.max(Format(format.try_into().unwrap_or_default()));
+    ([term, version, epoch].into(), format)
 }
 
 impl<const N: usize> Place<N> {
@@ -184,6 +205,19 @@ mod tests {
     use super::*;
 
     const RANK: Rank<2> = [u64::MAX, 7];
+
+    #[test]
+    fn a_key_node_recalls_the_format_that_its_own_folder_could_not_keep() {
+        let (own, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let kind = || Kind::of_node(&ClusterId([1; _]), &NodeId([2; _]));
+        let (note, _) = NodeNote::start(own.path(), data.path(), kind()).unwrap();
+        let reached = Reached::from([4, 20, 9]);
+        note.note(reached, Format::V8);
+        let rank = *note.place.newest.lock();
+        note.place.write(rank).unwrap();
+        let noted = note.place.read().ok();
+        assert_eq!(recalled(noted, Format::V7), (reached, Format::V8));
+    }
 
     #[test]
     fn no_wrong_bit_puts_a_note_ahead_and_an_earlier_releases_word_counts() {
