@@ -156,7 +156,7 @@ impl Fields {
         self.0
             .retain(|name, raw| name != field || raw.get() != "null");
         self.read(field, "a time such as 20m", |value| match value.as_str() {
-            _ if is_blank(value) => Some(0),
+            Some("") => Some(0),
             Some(text) if number(value).is_none() => {
                 let time = kedge_core::clock::parse_duration(text).ok()?;
                 Some(time.as_secs() + u64::from(time.subsec_nanos() > 0))
@@ -286,9 +286,10 @@ fn a_number_that_vault_reads_otherwise_is_refused_in_every_form() {
 
 #[test]
 fn a_null_time_is_left_out_and_an_empty_one_is_zero() {
-    let mut fields = fields(r#"{"a": null, "b": "", "c": 0}"#);
-    let times = ["a", "b", "c"].map(|it| fields.seconds(it).ok());
-    assert_eq!(times, [Some(None), Some(Some(0)), Some(Some(0))]);
+    let mut fields = fields(r#"{"a": null, "b": "", "c": 0, "d": "0s", "e": false, "f": []}"#);
+    let times = ["a", "b", "c", "d", "e", "f"].map(|it| fields.seconds(it).ok());
+    let zero = Some(Some(0));
+    assert_eq!(times, [Some(None), zero, zero, zero, None, None]);
     assert!(fields.rest().is_empty());
 }
 

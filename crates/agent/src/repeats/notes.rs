@@ -158,8 +158,17 @@ impl Writer {
             (self.lines, self.count, self.open) = (text(&counting(&[&self.lines])), 0, None);
         }
         // † The next agent can't find a file that has been removed.
-        let kept = (self.open.take()).filter(|it| it.metadata().is_ok_and(|it| it.nlink() > 0));
-        self.open = kept.filter(|mut it: &File| it.write_all(line.as_bytes()).is_ok());
+        let is_linked = |it: &File| it.metadata().is_ok_and(|it| it.nlink() > 0);
+        let append =
+            |mut file: File, text: &str| file.write_all(text.as_bytes()).ok().map(|()| file);
+        self.open = match self.open.take() {
+            Some(file) if is_linked(&file) => append(file, &line),
+            // Another agent may have replaced it. If each did that in turn, they would never stop.
+            Some(_) => (open(&self.file.path, OpenOptions::new().append(true)).ok())
+                .filter(|it| it.metadata().is_ok_and(|it| it.is_file()))
+                .and_then(|file| append(file, &format!("\n{}", self.lines))),
+            None => None,
+        };
         if self.open.is_none() && !self.lines.is_empty() {
             // † If the file was removed, a new one must have the earlier calls too.
             self.open = Some(self.file.start_anew(&self.lines)?);
@@ -261,4 +270,19 @@ async fn a_file_that_was_removed_comes_back_with_the_earlier_calls() {
     std::fs::remove_file(&path).unwrap();
     assert!(notes.add(None).await);
     assert_eq!(file().read().len(), 2);
+}
+
+#[tokio::test]
+async fn two_agents_with_one_file_do_not_go_on_replacing_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("calls");
+    let both = [(); 2].map(|()| Notes::at(CallsFile::only(path.clone()).unwrap(), &[]));
+    for notes in &both {
+        assert!(notes.add(Some(note())).await);
+    }
+    let shared = File::open(&path).unwrap();
+    for notes in &both {
+        assert!(notes.add(None).await);
+    }
+    assert_eq!(shared.metadata().unwrap().nlink(), 1);
 }
