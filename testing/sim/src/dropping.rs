@@ -597,12 +597,18 @@ type Ousting = fn(&mut World, &[MachineId]) -> Checked;
 fn recovery_waits_after(oust: Ousting, signers: fn(&mut World)) -> Checked {
     let mut world = without_an_issuer(9)?;
     world.excuse_the_absent()?;
-    recovery_waits_in(world, oust, signers)
+    // The roll call waits for them too, and would hide the loss of this rule.
+    recovery_waits_in(world, oust, signers, "could have gone on")
 }
 
 /// Six of nine die, and never hear of what `oust` does to them. The other three go on, and die too. The registry
 /// is emptied, and a recovery hears only the six, which are a majority of the members that they remember.
-fn recovery_waits_in(mut world: World, oust: Ousting, signers: fn(&mut World)) -> Checked {
+fn recovery_waits_in(
+    mut world: World,
+    oust: Ousting,
+    signers: fn(&mut World),
+    why: &str,
+) -> Checked {
     let mut survivors = Vec::from_iter(world.nodes());
     let victims = survivors.split_off(3);
     oust(&mut world, &victims)?;
@@ -617,6 +623,9 @@ fn recovery_waits_in(mut world: World, oust: Ousting, signers: fn(&mut World)) -
     world.set_load(Some(Load::Mixed(STEP)));
     world.run_for(30 * SECOND)?;
     assert!(world.admin.pending().is_some(), "the recovery has ended");
+    let leader = world.processes[world.leader().unwrap()].registry().unwrap();
+    let advice = leader.status().recovery.expect("the recovery has ended");
+    assert!(advice.contains(why), "{advice}");
     world.revive(&survivors);
     world.await_orders()?;
     world.run_for(3 * SECOND)?;
@@ -707,7 +716,7 @@ fn a_recovery_waits_for_a_dead_node_after_an_abandoned_proposal_to_remove_the_re
 #[test]
 fn a_recovery_does_not_go_on_from_a_restarted_majority_whose_removal_no_signer_knows_of() -> Checked
 {
-    recovery_waits_in(without_an_issuer(9)?, DROP, unaware)
+    recovery_waits_in(without_an_issuer(9)?, DROP, unaware, "have not answered")
 }
 
 #[test]
@@ -717,7 +726,13 @@ fn nor_from_one_that_was_cut_off_and_has_run_on() {
         world.order(Action::DropSilentAbove(3));
         Ok(())
     };
-    recovery_waits_in(without_an_issuer(9).unwrap(), cut_off, unaware).unwrap();
+    recovery_waits_in(
+        without_an_issuer(9).unwrap(),
+        cut_off,
+        unaware,
+        "have not answered",
+    )
+    .unwrap();
 }
 
 /// Of 20 nodes 6 die, and then 8 are stopped with `leave_on_stop`. Returns how many of those still run.

@@ -41,12 +41,19 @@ fn change(key: &str, change: KeyChange) -> Write {
 
 /// A node that has the keys `k` and `other`, and has applied a rotation of `k` that no majority has stored.
 fn beside_a_carried_rotation() -> Script {
+    rotate_unstored(with_keys(Kind::P256))
+}
+
+fn with_keys(kind: Kind) -> Script {
     let mut scene = Scene::new();
     for key in ["k", "other"] {
-        let created = scene.write(change(key, KeyChange::Create(Kind::P256)));
+        let created = scene.write(change(key, KeyChange::Create(kind)));
         created.into_result().unwrap();
     }
-    let mut script = scene.script;
+    scene.script
+}
+
+fn rotate_unstored(mut script: Script) -> Script {
     let write = (script.node.gate()).take_write(change("k", KeyChange::Rotate));
     script.handle(Event::Request(Request::Write {
         token: 1,
@@ -95,7 +102,11 @@ fn shown<T>(permit: &Permit, read: impl Fn(&Permit) -> Result<T, Error>) -> Poll
 
 /// The version that signs.
 fn signer(permit: &Permit, key: &str) -> Poll<Result<u32, Code>> {
-    let uses = [KeyUse::new(KeyOp::Sign, key, "", "")];
+    version_for(KeyOp::Sign, permit, key)
+}
+
+fn version_for(op: KeyOp, permit: &Permit, key: &str) -> Poll<Result<u32, Code>> {
+    let uses = [KeyUse::new(op, key, "", "")];
     shown(permit, |permit| {
         let unlocked = permit.unlock(&caller(), &uses, 1)?.remove(0)?;
         let rng = &mut rand_chacha::ChaCha20Rng::seed_from_u64(0);
@@ -122,6 +133,22 @@ fn a_version_is_used_only_once_a_majority_has_stored_its_seed() {
         script.stamp.stored = script.stamp.head.height;
         script.confirm();
         assert_eq!(signer(&waiting, "k"), Poll::Ready(Ok(2)));
+    }
+}
+
+#[test]
+fn nor_by_a_request_that_was_confirmed_before_the_rotation() {
+    for (kind, op) in [(Kind::P256, KeyOp::Sign), (Kind::Aes256, KeyOp::Encrypt)] {
+        let mut script = with_keys(kind);
+        let early = permit(&mut script);
+        let mut script = rotate_unstored(script);
+        let used = version_for(op, &early, "k");
+        assert!(
+            matches!(used, Poll::Pending | Poll::Ready(Ok(1))),
+            "{used:?}"
+        );
+        let later = permit(&mut script);
+        assert_eq!(version_for(op, &later, "k"), Poll::Pending);
     }
 }
 

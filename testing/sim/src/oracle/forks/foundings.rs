@@ -23,7 +23,8 @@ pub(super) struct Founding {
     /// What it had the right to give up, and has not been seen to keep.
     pub gave_up: BTreeSet<Fact>,
     /// Absent nodes' writes that no client had seen by then. Another history may make facts of them.
-    pub unseen: BTreeSet<Fact>,
+    /// Each has its version, since a repeat can make the same write again afterwards.
+    pub unseen: BTreeSet<(usize, u64)>,
 }
 
 /// The leader's state, when the oracle last looked.
@@ -48,21 +49,22 @@ impl Forks {
         (self.foundings.get(&founding)).is_some_and(|it| it.gave_up.contains(fact))
     }
 
-    pub(super) fn lets_a_node_drop(&self, founding: u64, fact: &Fact) -> bool {
-        self.has_given_up(founding, fact)
-            || (self.foundings.get(&founding)).is_some_and(|it| it.unseen.contains(fact))
+    pub(super) fn lets_a_node_drop(&self, founding: u64, write: usize, version: u64) -> bool {
+        self.has_given_up(founding, &Fact::Write(write))
+            || (self.foundings.get(&founding))
+                .is_some_and(|it| it.unseen.contains(&(write, version)))
     }
 
     /// The writes that are no facts yet, and that only these nodes have applied.
-    pub(super) fn unseen_only_at(&self, absent: &BTreeSet<MachineId>) -> BTreeSet<Fact> {
-        let writes = absent.iter().flat_map(|it| self.nodes[it].writes.keys());
+    pub(super) fn unseen_only_at(&self, absent: &BTreeSet<MachineId>) -> BTreeSet<(usize, u64)> {
+        let writes = absent.iter().flat_map(|it| self.nodes[it].writes.iter());
         let is_unseen = |fact: &Fact| {
             let mut holders = self.nodes.iter().filter(|it| it.1.has(fact));
             !self.facts.contains_key(fact) && holders.all(|it| absent.contains(it.0))
         };
         writes
-            .map(|it| Fact::Write(*it))
-            .filter(is_unseen)
+            .map(|(write, version)| (*write, *version))
+            .filter(|it| is_unseen(&Fact::Write(it.0)))
             .collect()
     }
 
@@ -98,8 +100,14 @@ impl Forks {
     /// Whether a founding may have done without this node once it had the fact. None covers what came later.
     pub(super) fn was_signed_away(&self, machine: MachineId, view: &View, fact: &Fact) -> bool {
         let done_at = self.facts[fact].done_at;
+        let own = match fact {
+            Fact::Write(write) => {
+                (self.nodes.get(&machine)).and_then(|it| Some((*write, *it.writes.get(write)?)))
+            }
+            Fact::Order(_) => None,
+        };
         self.was_left_out(machine, view, |it| {
-            done_at <= it.ended_at || it.unseen.contains(fact)
+            done_at <= it.ended_at || own.is_some_and(|own| it.unseen.contains(&own))
         })
     }
 

@@ -180,8 +180,8 @@ impl World {
                 && forks.facts.contains_key(&Fact::Write(*write))
         });
         let is_given_up =
-            |write| founding.is_some_and(|it| forks.lets_a_node_drop(it, &Fact::Write(write)));
-        let dropped = left.clone().find(|it| !is_given_up(*it.0));
+            |write, version| founding.is_some_and(|it| forks.lets_a_node_drop(it, write, version));
+        let dropped = left.clone().find(|it| !is_given_up(*it.0, *it.1));
         if left.next().is_none() {
             return Ok(());
         }
