@@ -30,11 +30,11 @@ The simulator still leaves out the audit trail's anchor. Seed 9100078 was the or
 | Change | What it could hide | State |
 |---|---|---|
 | The guarantee named one known issue that breaks it, of two | A false promise | Mended |
-| The roll call now also holds up the scenes of a recovery after an ousting | The loss of the rule for those who could have gone on | That rule's catcher asserts its advice. The three `recovery_waits_after` tests don't yet |
-| The test of an unstored seed lost a permit from before the rotation, and `Encrypt` | An early request that uses such a seed | **Owed** |
-| Three tests write once more after the write that they lose | A recovery that loses just the last write unasked | **Owed:** one run with a single write, where the loss is shown or the write reads back |
+| The roll call now also holds up the scenes of a recovery after an ousting | The loss of the rule for those who could have gone on | Restored: each asserts its advice |
+| The test of an unstored seed lost a permit from before the rotation, and `Encrypt` | An early request that uses such a seed | Restored |
+| Three tests write once more after the write that they lose | A recovery that loses just the last write unasked | Restored: `the_last_write_alone_is_kept_or_its_loss_is_shown` |
 | The simulated admins keep to the side that they chose | A return to a defeated side | Rightly changed. **Owed:** a script |
 | The judge of rights takes "let role" as notice of any token's loss, and either verdict for a list that another listing has revoked | A silent plan | **Owed:** only where the list's number of apps changes, and demand the bar |
 | The scenes of a missed recovery no longer empty the replicas | That return, with witnesses | **Owed:** the old letters, with witnesses |
-| The oracle's `unseen` names a write without its version | A repeat of it that is acknowledged after a founding | **Owed:** compare the version |
+| The oracle's `unseen` names a write without its version | A repeat of it that is acknowledged after a founding | Restored |
 | The independent check upgrades from 0.7.0, not 0.6.0 | Faults beside 0.6.0 | A step of each release |

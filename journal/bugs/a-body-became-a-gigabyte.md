@@ -14,6 +14,6 @@
 | Count every comma and bracket, also in texts | It is quicker, but a secret of 64 KiB of commas must pass |
 | Parse on another thread | The gigabyte stays |
 
-**Cost.** Two passes over a body. A batch of 1,000 items with three fields is charged 2 MB more, so an app can have about 25 of those waiting on one thread.
+**Cost.** Two passes over a body. A batch of 1,000 items with three fields is charged 2 MB more, so an app can have about 25 of those waiting on one thread. A second model saw 40% refusals with 48 such callers, which 0.7.0 served by going past its 64 MiB. I kept the charge, which by the sizes of the types is about what such a batch holds.
 
 **Tests.** `a_body_of_many_small_elements_is_refused_before_they_are_built`, and the fuzzer `test_odd_requests.py`. Its first form drew odd values at random, and passed on 0.7.0 in spite of this bug and the crash on a `ttl`. It now also puts each number, time and large value into each field, and finds both.

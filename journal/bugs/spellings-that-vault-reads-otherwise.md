@@ -8,4 +8,6 @@
 
 **Fix.** A null time is left out. One function reads all three. It refuses a leading zero only where the two readings differ, so `07` goes on working. Following Vault would destroy a version that the caller hardly meant.
 
+A second model found that `false` and `[]` still passed for a time of zero. Vault refuses them, and now so does Kedge.
+
 **Cost.** None. **Tests.** `a_null_time_is_left_out_and_an_empty_one_is_zero` and `a_number_that_vault_reads_otherwise_is_refused_in_every_form`.

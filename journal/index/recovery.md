@@ -41,12 +41,14 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [An old claim outranked new witnesses](../bugs/an-old-claim-outranked-new-witnesses.md) | 0.8.0 | current |
 | [An excuse came back with a view](../bugs/an-excuse-came-back-with-a-view.md) | 0.8.0 | current |
 | [An error passed for the witnesses' word](../bugs/an-error-passed-for-the-witnesses-word.md) | 0.8.0 | current |
+| [An ack outlived its block](../bugs/an-ack-outlived-its-block.md) | 0.8.0 | current |
 | [A write that was only read](../bugs/a-write-that-was-only-read.md) | 0.8.0 | current |
 | [A write hid a keeper's `publish` from the witnesses](../bugs/a-write-hid-a-publish-from-the-witnesses.md) | 0.8.0 | current |
 | [A withdrawn escrow returned after a second recovery](../bugs/a-withdrawn-escrow-returned.md) | 0.8.0 | current |
 | [A roll call lowered a key node's note](../bugs/a-roll-call-lowered-the-note.md) | 0.8.0 | current |
 | [A recovery skipped a node that was let back](../bugs/a-recovery-skipped-a-node-that-was-let-back.md) | 0.8.0 | current |
 | [A recovery dropped endings that a restore keeps](../bugs/a-recovery-dropped-what-a-restore-keeps.md) | 0.8.0 | current |
+| [A read-only folder hid a noted order](../bugs/a-read-only-folder-hid-a-noted-order.md) | 0.8.0 | current |
 | [A lost order said "Done"](../bugs/a-lost-order-said-done.md) | 0.8.0 | current |
 | [A loss was shown as everything](../bugs/a-loss-was-shown-as-everything.md) | 0.8.0 | current |
 | [A loss that nobody agreed to](../bugs/a-loss-that-nobody-agreed-to.md) | 0.8.0 | current |
