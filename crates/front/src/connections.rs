@@ -38,7 +38,7 @@ use crate::{
     http1, http2,
     listener::Takers,
     priority::{CoreWait, yield_to_links},
-    tls::{Accepted, Tls},
+    tls::{Accepted, Tls, record_refusal},
 };
 
 /// Connections that wait for this thread's first look. The rest wait in the kernel's backlog.
@@ -54,6 +54,8 @@ const PARTING_SECONDS: u64 = 2;
 const SWEPT_AT_ONCE: usize = 128;
 /// The most connections among which one eviction looks for a spare.
 const SEARCHED_AT_ONCE: usize = 128;
+/// More than a handshake uses. It leaves its secrets there, and on a quiet thread nothing else would overwrite them.
+const HANDSHAKES_STACK: usize = 256 << 10;
 
 pub struct Connections {
     pub lane: Arc<Lane>,
@@ -260,9 +262,8 @@ impl Connections {
         let turn = async |hello| timeout_at(last_turn, self.turn(id, from, hello)).await?;
         let accepted = timeout(DEADLINE, self.tls.accept(stream, turn, &self.lane));
         accepted.await?.inspect_err(|error| {
-            let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
-            if let Some(rustls::Error::InvalidCertificate(why)) = cause {
-                self.lane.certificate_refused(from, &why.to_string());
+            if let Some(cause) = error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                record_refusal(cause, from, &self.lane);
             }
         })
     }
@@ -271,6 +272,7 @@ impl Connections {
         loop {
             sleep(Lane::TICK).await;
             self.lane.tick();
+            zeroize::zeroize_stack::<HANDSHAKES_STACK>();
             let mut next = Some(0);
             while let Some(from) = next {
                 turns::pause().await;

@@ -4,6 +4,7 @@ mod flights;
 
 use std::{
     fmt, io,
+    net::IpAddr,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::UNIX_EPOCH,
 };
@@ -217,6 +218,13 @@ impl Tls {
         let provider = |group| (self.providers.iter()).find(|it| it.kx_groups[0].name() == group);
         let mut offered = hello.named_groups().unwrap_or_default().iter().copied();
         offered.find_map(provider).unwrap_or(&self.providers[0])
+    }
+}
+
+/// For a handshake that has failed, on a connection or in an opening.
+pub fn record_refusal(error: &rustls::Error, from: IpAddr, lane: &Lane) {
+    if let rustls::Error::InvalidCertificate(why) = error {
+        lane.certificate_refused(from, &why.to_string());
     }
 }
 

@@ -22,11 +22,14 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use kedge_client::{Profile, RequestId};
+use mimalloc::MiMalloc;
+use zeroizing_alloc::ZeroAlloc;
 
 use exit::required;
 
+/// It wipes what is freed. A value that moves leaves a copy behind, as TLS's secrets do, and no `Drop` wipes that.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: ZeroAlloc<MiMalloc> = ZeroAlloc(MiMalloc);
 
 /// A key management cluster on attested nodes. Try `kedge dev` first.
 #[derive(Parser)]

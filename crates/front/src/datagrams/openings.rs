@@ -196,7 +196,11 @@ impl Greeter {
 
     /// A caller that does not get in is declined. It then dials, and there hears why.
     async fn finish(self, handshake: Box<Welcomed>, flight: Vec<u8>, visit: Visit) {
-        let (meters, finished) = (&self.datagrams.lane.meters, handshake.finish(&flight));
+        let lane = &self.datagrams.lane;
+        let (meters, finished) = (
+            &lane.meters,
+            handshake.finish((&flight, visit.visitor.address), lane),
+        );
         drop(flight);
         let counter = match async { self.judge(finished?, &visit).await }.await {
             Some(()) => &meters.handshakes,

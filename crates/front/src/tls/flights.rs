@@ -23,7 +23,7 @@ use rustls::{
     server::{Acceptor, NoClientAuth, danger::ClientCertVerifier},
 };
 
-use super::{Tls, Verifier};
+use super::{Tls, Verifier, record_refusal};
 use crate::login::Pleading;
 
 /// A handshake between its welcome and its finish.
@@ -142,7 +142,7 @@ impl Tls {
 }
 
 impl Welcomed {
-    pub fn finish(self, mut flight: &[u8]) -> Option<Finished> {
+    pub fn finish(self, (mut flight, from): (&[u8], IpAddr), lane: &Lane) -> Option<Finished> {
         let Self {
             mut connection,
             mut caller,
@@ -150,7 +150,10 @@ impl Welcomed {
         let mut data = Vec::new();
         while !flight.is_empty() {
             (connection.read_tls(&mut flight).ok()).filter(|read| *read > 0)?;
-            let state = connection.process_new_packets().ok()?;
+            let state = connection.process_new_packets();
+            let state = state
+                .inspect_err(|it| record_refusal(it, from, lane))
+                .ok()?;
             let mut plain = (connection.reader()).take(state.plaintext_bytes_to_read() as u64);
             plain.read_to_end(&mut data).ok()?;
         }

@@ -2,6 +2,7 @@
 
 use std::net::UdpSocket;
 
+use kedge_audit::{Event as Audited, Folder};
 use kedge_core::{
     crypto::UnsealKey,
     derive::DeriveRequest,
@@ -208,6 +209,27 @@ fn no_session_opens_without_a_listed_certificate_and_its_key() {
     port.script.unix_ms = 0;
     port.script.pass(2 * script::SECOND);
     assert_eq!(first_answer(&port), None);
+}
+
+#[test]
+fn a_certificate_that_is_refused_in_an_opening_has_a_record() {
+    let mut port = serving();
+    port.credential = issue(&new_ca("known"), 1);
+    assert_eq!(Opener::plain(&port).first_answer(&derive(&port, 1)), None);
+    let (deadline, mut refused) = (std::time::Instant::now() + PATIENCE, Vec::new());
+    while refused.is_empty() {
+        assert!(std::time::Instant::now() < deadline, "it has no record");
+        thread::sleep(script::MOMENT);
+        let (mut folder, gate) = (Folder::default(), port.script.node.gate());
+        folder.add(port.audit.path()).unwrap();
+        let read = folder.read(gate.node, &gate.audit_keys(), &[], |entry| {
+            if let Audited::CertificateRefused { from, .. } = entry.record.event {
+                refused.push(from);
+            }
+        });
+        read.unwrap();
+    }
+    assert_eq!(refused, [std::net::Ipv4Addr::LOCALHOST]);
 }
 
 #[test]
