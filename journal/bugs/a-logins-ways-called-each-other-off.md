@@ -20,6 +20,17 @@ Renewals now keep their errand from one try to the next, as logins did.
 **Wrong guesses.** I first counted every handshake without a ruling against its way. The model then found a late but sound node that never got in: it shook hands in each try, waited behind another node's plea, and was blamed as much as that node. So only an unanswered handshake or plea counts.
 A long plea is not sent straight to a stream. Its opening fails at once, which costs one handshake and needs no rule.
 
+## What a tester found in it
+A model tried the first version on real processes, and found three networks that my model lacked.
+
+| Seen | Cause | Mend |
+|---|---|---|
+| Behind a TCP balancer, one connection to a dead node failed the command. It had taken 4.6 s before | An address was one way, but a balancer leads to another node each time | With no other dial left, a try dials seeds three more times. It takes 0.3 s |
+| With the nodes' UDP blocked, agents were out for 21 to 74 s after an outage, as with 0.7.0 | Dials backed off to 30 s once a replica had answered, as if taps would show the nodes' return | They do so only once a tap has shown a full network. It takes 1 to 8 s |
+| A cut flow cost 3.7 s if the other seeds were abroad | Streams' head start was the near node's round trips, and a far node was dialled | The node whose finish was lost is dialled first, and the head start covers whichever is |
+
+So a crowd that hears no tap at all now dials every 2 to 4 s, where it backed off to 30 s.
+
 ## Times, in the model
 | Network | In within |
 |---|---|
@@ -31,7 +42,7 @@ A long plea is not sent straight to a stream. Its opening fails at once, which c
 | Up to 15 nodes that each fail in their own way, 87,500 mixes | 5 s for 92%, a minute for all but 17, and 201 s at most |
 
 ## What it costs
-- A login that hears nobody taps and dials all of its 9 seeds and the beacon's 6 in its first try. It used to stop at about 9 taps and 5 dials. That adds packets to a crowd's first try in a full network, and was not measured on the rig.
+- A login that hears nobody taps and dials all of its 9 seeds and the beacon's 6 in its first try. It may then dial three again. It used to stop at about 9 taps and 5 dials. That adds packets to a crowd's first try in a full network, and was not measured on the rig.
 - A lost finish still costs 1 s, where 0.6.0 has no finish. The client can't tell it from a slow registry, and [copies of pleas](../a-login-in-an-opening.md#copies-of-a-plea) swamp that.
 - A node that itself says "full" or "no time" is not tried by its other way in that try.
 

@@ -177,6 +177,7 @@ impl Try<'_> {
                 spawn(&mut self.steps, way, hearing.plead(address, line, took));
                 spawn(&mut self.steps, way, doubt);
             }
+            Act::DialAgain(_) => unreachable!("the race makes that a dial of its own"),
             Act::AskBeacon => self.asks = true,
             Act::GiveUp => return Err(self.failure.clone()),
         }

@@ -51,6 +51,8 @@ pub(super) enum Act {
     /// Send this node its hello without waiting for the tap's answer. A new client far from any has no time for a trip that only chooses one.
     Hurry(usize),
     TapAgain(usize),
+    /// This seed may be a balancer, which leads to another node each time. Its caller is told to `Reach` that.
+    DialAgain(usize),
     ShakeHands(Way),
     /// With the patience for its verdict.
     Plead(Way, Duration),
@@ -84,6 +86,7 @@ pub(super) struct Race<'a> {
     paces: PerMeans<Pace>,
     /// How many more hellos may leave early.
     hurries: usize,
+    redials: u32,
     beacon: Beacon,
     has_trouble: bool,
     /// After an opening has failed, the next would probably fail too. So until then, a stream goes first.
@@ -156,6 +159,7 @@ impl<'a> Race<'a> {
             is_free,
             paces: PerMeans(Means::BOTH.map(pace)),
             hurries,
+            redials: 0,
             beacon: match has_replicas {
                 true => Beacon::Unasked,
                 false => Beacon::Over,
@@ -198,6 +202,7 @@ impl<'a> Race<'a> {
                 self.hurries -= 1;
             }
             Act::TapAgain(node) => self.nodes[node].is_tapped_again = true,
+            Act::DialAgain(seed) => return Ok(self.dial_again(seed, now)),
             Act::ShakeHands(way) => self.shake_hands(way, now),
             Act::Plead(way, _) => {
                 self.advance(way, Stage::Pleading, now);
@@ -271,26 +276,46 @@ impl<'a> Race<'a> {
 
     fn node_at(&mut self, address: String) -> &mut Node {
         let known = self.nodes.iter().position(|it| it.address == address);
-        let index = known.unwrap_or_else(|| {
-            let state = |past| State {
-                stage: Stage::Untried,
-                since: self.began,
-                round_trip: Duration::ZERO,
-                holds: PerMeans([self.began; 2]),
-                past,
-            };
-            self.nodes.push(Node {
-                ways: PerMeans(self.record.past(&address).0.map(state)),
-                address,
-                named: None,
-                is_free: false,
-                answer: None,
-                is_hurried: false,
-                is_tapped_again: false,
-            });
-            self.nodes.len() - 1
-        });
+        let index = known.unwrap_or_else(|| self.add(address));
         &mut self.nodes[index]
+    }
+
+    fn add(&mut self, address: String) -> usize {
+        let state = |past| State {
+            stage: Stage::Untried,
+            since: self.began,
+            round_trip: Duration::ZERO,
+            holds: PerMeans([self.began; 2]),
+            past,
+        };
+        self.nodes.push(Node {
+            ways: PerMeans(self.record.past(&address).0.map(state)),
+            address,
+            named: None,
+            is_free: false,
+            answer: None,
+            is_hurried: false,
+            is_tapped_again: false,
+        });
+        self.nodes.len() - 1
+    }
+
+    /// It counts as another node, which has only a stream.
+    fn dial_again(&mut self, seed: usize, now: Instant) -> Act {
+        let node = self.add(self.nodes[seed].address.clone());
+        let (way, repeats) = (
+            Way {
+                node,
+                means: Means::Stream,
+            },
+            false,
+        );
+        self.nodes[node].is_free = true;
+        self.nodes[node].ways[way.means].past = self.nodes[seed].ways[way.means].past;
+        self.advance(way.twin(), Stage::Over, now);
+        self.reach(way, now);
+        self.redials += 1;
+        Act::Reach { way, repeats }
     }
 
     fn state(&self, way: Way) -> &State {
@@ -340,6 +365,9 @@ impl<'a> Race<'a> {
             .filter(|it| it.means == way.means);
         let (known_trip, out) = (self.known_trip(way), out.count());
         let is_wary = way.means == Means::Stream && !self.record.named.is_empty();
+        if let Some(trip) = known_trip.filter(|_| now < self.streams_lead_until) {
+            self.let_streams_lead(trip, now);
+        }
         let pace = &mut self.paces[way.means];
         pace.next_at = match way.means {
             Means::Opening => now + NEARBY * u32::from(out.is_multiple_of(AT_ONCE)),
@@ -358,6 +386,8 @@ impl<'a> Race<'a> {
         self.paces[way.means].next_at = now;
         if way.means == Means::Opening {
             self.nodes[way.node].answer = Some((fitness, took));
+            self.record.has_met_a_jam |=
+                fitness == Some(Fitness::Full) || fitness.is_some() && took >= PROMPT;
         }
     }
 
@@ -396,11 +426,15 @@ impl<'a> Race<'a> {
         let state = *self.state(way);
         if way.means == Means::Opening && (Stage::Shaking..Stage::Doubted).contains(&state.stage) {
             // † Or openings that each fail at their end would take every turn.
-            self.streams_lead_until =
-                now + HANDSHAKE_PATIENCE + (3 * state.round_trip).min(SILENCE);
+            self.let_streams_lead(state.round_trip, now);
         }
         self.advance(way, stage, now);
         self.has_trouble = true;
+    }
+
+    fn let_streams_lead(&mut self, round_trip: Duration, now: Instant) {
+        let until = now + HANDSHAKE_PATIENCE + (3 * round_trip).min(SILENCE);
+        self.streams_lead_until = self.streams_lead_until.max(until);
     }
 
     /// It would say the same by its other way.

@@ -14,7 +14,7 @@ use crate::{driver::LoginCredit, surroundings::jittered};
 const FIRST_GAP: Duration = Duration::from_secs(1);
 /// Between two probes, which are as far apart as they have been in vain: the least and the most.
 const GAP: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(4));
-/// The most between two dials once a replica has answered. The client's own network is then sound, so the nodes' is probably full.
+/// The most between two dials once a tap has shown a full network. Taps will show the end of that too, and cost it less.
 const WARY_GAP: Duration = Duration::from_secs(30);
 /// An errand that has paused for so long is no part of a rush.
 const RESTED: Duration = Duration::from_secs(10);
@@ -26,6 +26,8 @@ pub(super) struct Record {
     ways: FxHashMap<String, PerMeans<Past>>,
     /// What a replica has last named.
     pub named: Vec<String>,
+    /// Whether a tap has been answered late, or with "full".
+    pub has_met_a_jam: bool,
     /// Unless a node has shaken hands promptly in the last try.
     ignored_since: Option<Instant>,
     /// Of the last try, at the latest.
@@ -88,7 +90,7 @@ impl Record {
 
     pub fn probed(&mut self, means: Means, was_named: bool, now: Instant) {
         let most = match means {
-            Means::Stream if !self.named.is_empty() => WARY_GAP,
+            Means::Stream if self.has_met_a_jam => WARY_GAP,
             _ => GAP.1,
         };
         let waited = self.ignored_since.map_or(Duration::ZERO, |it| now - it);

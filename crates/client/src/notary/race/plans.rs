@@ -20,6 +20,8 @@ const FIRST_DIAL: Duration = Duration::from_millis(20);
 const TAP_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// How long a way waits for each mark that it has more than one that may yet answer, and the most marks that count.
 const GRACE: (Duration, u32) = (LONGEST_ROUND_TRIP.saturating_mul(2), 4);
+/// Before a seed is dialled again, which doubles, and how often in a try.
+const REDIALS: (Duration, u32) = (LONGEST_ROUND_TRIP.saturating_mul(2), 3);
 /// Before the try's end. What began later would be cut short, and have used up a probe.
 const LAST_CALL: Duration = Duration::from_secs(1);
 
@@ -41,6 +43,7 @@ impl Race<'_> {
             self.hurry(now),
             self.tap_or_dial(Means::Stream, now),
             self.tap_again(),
+            self.redial(now),
             self.query(),
             Some((end, Act::GiveUp)),
         ];
@@ -70,6 +73,7 @@ impl Race<'_> {
         let hopes = self
             .ways_at(Stage::Untried)
             .chain(self.ways_at(Stage::Reaching));
+        let hopes = hopes.filter(|it| self.address(it.node) != self.address(way.node));
         let fewest = hopes.map(|it| self.marks(it)).min().unwrap_or(u32::MAX);
         // † Or near nodes that can carry no plea would take every try from a far one that can.
         let grace = GRACE.0 * self.marks(way).saturating_sub(fewest).min(GRACE.1);
@@ -153,7 +157,7 @@ impl Race<'_> {
     /// Least first. A node that is known to be there goes before one that may be gone.
     fn order(&self, way: Way) -> impl Ord {
         let (node, past) = (&self.nodes[way.node], self.state(way).past);
-        let has_work = (Stage::Shaking..Stage::Over).contains(&self.state(way.twin()).stage);
+        let has_work = self.state(way.twin()).stage == Stage::Shaking;
         (
             self.known_trip(way)
                 .map_or((true, false), |_| (false, has_work)),
@@ -193,6 +197,33 @@ impl Race<'_> {
             .min_by_key(|it| self.state(*it).since)?;
         let at = (self.state(way).since + TAP_AGAIN_AFTER).max(self.held_until(Means::Opening));
         Some((at, Act::TapAgain(way.node)))
+    }
+
+    /// Once every other dial has been made, and nothing better is at hand. A seed that has taken a connection goes first.
+    fn redial(&self, now: Instant) -> Plan {
+        let is_left = |it: &Way| it.means == Means::Stream && !self.needs_probe(*it);
+        let at_hand = [Stage::Reached, Stage::Shaken, Stage::Pleading];
+        if self.redials >= REDIALS.1
+            || self.ways_at(Stage::Untried).any(|it| is_left(&it))
+            || at_hand.iter().any(|it| self.ways_at(*it).next().is_some())
+        {
+            return None;
+        }
+        let seeds = (0..self.nodes.len()).map(|node| Way {
+            node,
+            means: Means::Stream,
+        });
+        let seeds = seeds
+            .filter(is_left)
+            .filter(|it| self.nodes[it.node].named.is_none() && !self.nodes[it.node].is_full());
+        let dialled = |way: &Way| self.record.past(self.address(way.node))[way.means].tried;
+        let seed = seeds.min_by_key(|it| (self.state(*it).round_trip.is_zero(), dialled(it)))?;
+        let last = self
+            .state(seed)
+            .since
+            .max(dialled(&seed).unwrap_or(self.began));
+        let at = (last + REDIALS.0 * (1 << self.redials)).max(self.turn(Means::Stream, now)?);
+        Some((self.in_time(at)?, Act::DialAgain(seed.node)))
     }
 
     fn query(&self) -> Plan {

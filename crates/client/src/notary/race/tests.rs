@@ -207,6 +207,43 @@ fn a_stream_follows_soon_wherever_openings_end() {
 }
 
 #[test]
+fn a_far_nodes_opening_does_not_overtake_the_stream_that_follows_a_lost_finish() {
+    let lost = Fate::Lost(Step::Plea);
+    let far = node(lost, Fate::Sound, FAR);
+    for near in [
+        Fate::Sound,
+        Fate::Lost(Step::Reach),
+        Fate::Broken(Step::Reach),
+    ] {
+        let outcome = gets_in(
+            &seeds([far, node(lost, near, NEAR), far]),
+            ms(1050) + 3 * FAR,
+        );
+        assert_eq!(outcome.handshakes_begun(), 2);
+    }
+}
+
+#[test]
+fn a_balancer_that_leads_to_bad_nodes_is_dialled_again() {
+    let bad = fates(Means::Stream)
+        .into_iter()
+        .filter(|it| *it != Fate::Sound);
+    // Where UDP is blocked, the beacon stays silent.
+    for (bad, named) in bad.flat_map(|it| [(it, 0), (it, 6)]) {
+        // Two pleas that are swallowed take most of a try.
+        let tries = 1 + u32::from(bad == Fate::Lost(Step::Plea));
+        for (times, within) in [(1, ms(1400)), (2, tries * FIRST_TRY)] {
+            let mut network = with_beacon(1, &vec![GONE; named]);
+            (network.nodes[0], network.balanced) = (WITHOUT_UDP, vec![bad; times]);
+            gets_in(
+                &network,
+                within + ms(1000) * u32::from(named > 0 && times == 1),
+            );
+        }
+    }
+}
+
+#[test]
 fn a_near_node_is_found_behind_far_ones_with_one_handshake() {
     for near in [SOUND, WITHOUT_UDP] {
         let far = Node {
@@ -232,9 +269,9 @@ fn a_client_that_no_answer_pleases_soon_shakes_hands_rarely() {
 }
 
 #[test]
-fn a_login_that_nobody_answers_dials_rarely_until_a_node_does() {
+fn a_login_that_nobody_answers_probes_rarely_until_a_node_does() {
     let full = node(Fate::Says(Fitness::Full), Fate::Lost(Step::Reach), NEAR);
-    for silent in [GONE, full] {
+    for (silent, most_dials) in [(GONE, 24), (full, 12)] {
         let mut network = with_beacon(0, &[silent; 6]);
         network.seeds = 3;
         let outcome = network.run(ms(65_000));
@@ -248,7 +285,7 @@ fn a_login_that_nobody_answers_dials_rarely_until_a_node_does() {
         };
         let [taps, dials] = Means::BOTH.map(later);
         assert!(
-            (10..=40).contains(&taps) && (2..=12).contains(&dials),
+            (10..=40).contains(&taps) && (2..=most_dials).contains(&dials),
             "{taps} {dials}"
         );
     }
@@ -256,7 +293,7 @@ fn a_login_that_nobody_answers_dials_rarely_until_a_node_does() {
     network.cut_for = ms(60_000);
     gets_in(&network, ms(75_000));
     network.nodes[9..].fill(WITHOUT_UDP);
-    gets_in(&network, ms(150_000));
+    gets_in(&network, ms(75_000));
 }
 
 #[test]

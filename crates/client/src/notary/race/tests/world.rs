@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{frames::datagram::opening::Fitness, hello::Hello};
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
 use super::ms;
@@ -56,6 +56,8 @@ pub struct Network {
     pub seeds: usize,
     /// By the beacon, if it answers.
     pub named: Option<Vec<usize>>,
+    /// The first seed is a balancer, and these are the fates of its first connections.
+    pub balanced: Vec<Fate>,
     /// At first, no node hears anything.
     pub cut_for: Duration,
     /// Of each of the client's wakes.
@@ -67,6 +69,7 @@ pub struct Network {
 pub struct Outcome {
     pub took: Option<Duration>,
     pub acts: Vec<(Duration, Act)>,
+    dials_of_the_first: usize,
 }
 
 enum Event {
@@ -184,6 +187,7 @@ impl Network {
     ) -> Instant {
         let seeds = Vec::from_iter((0..self.seeds).map(|it| it.to_string()));
         let mut race = Race::new(record, seeds, (self.named.is_some(), true), now);
+        let mut turns = FxHashMap::default();
         let (mut events, mut taken) = (BTreeMap::new(), FxHashSet::default());
         loop {
             let act = match race.next(now) {
@@ -215,8 +219,11 @@ impl Network {
             let order = outcome.acts.len();
             let way = match act {
                 Act::GiveUp => return now,
+                Act::DialAgain(_) => unreachable!("the race makes that a dial of its own"),
                 Act::AskBeacon => {
-                    events.insert((now + ms(2), order, 0), Event::Directions);
+                    if self.named.as_ref().is_some_and(|it| !it.is_empty()) {
+                        events.insert((now + ms(2), order, 0), Event::Directions);
+                    }
                     continue;
                 }
                 Act::Reach { way, .. } | Act::ShakeHands(way) | Act::Plead(way, _) => way,
@@ -229,7 +236,14 @@ impl Network {
                 taken.insert((way, std::mem::discriminant(&act))),
                 "twice: {act:?}"
             );
-            let node = self.nodes[race.address(way.node).parse::<usize>().unwrap()];
+            let mut node = self.nodes[race.address(way.node).parse::<usize>().unwrap()];
+            if way.means == Means::Stream && race.address(way.node) == "0" {
+                let turn = *turns.entry(way).or_insert_with(|| {
+                    outcome.dials_of_the_first += 1;
+                    outcome.dials_of_the_first - 1
+                });
+                node.fates[1] = self.balanced.get(turn).copied().unwrap_or(node.fates[1]);
+            }
             if now >= began + self.cut_for {
                 for (place, (took, news)) in node.answer(way.means, act).into_iter().enumerate() {
                     events.insert((now + took, order, place), Event::News(way, news));
