@@ -17,6 +17,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [Logins lost their request id](../bugs/logins-lost-their-request-id.md) | 0.8.0 | current |
 | [Every passing node sent its steward every write's record](../bugs/every-passing-node-sent-every-write.md) | 0.8.0 | current |
 | [An overtaken answer dropped the trail's anchor](../bugs/an-overtaken-answer-dropped-the-anchor.md) | 0.8.0 | current |
+| [A certificate that was refused in an opening had no record](../bugs/a-refused-opening-had-no-record.md) | 0.8.0 | current |
 | [A leaver took its steward's old word](../bugs/a-leaver-took-its-stewards-word.md) | 0.8.0 | current |
 | [A closed trail began another chain](../bugs/a-closed-trail-began-a-chain.md) | 0.8.0 | current |
 | [What an export missed at the stewards](../bugs/what-an-export-missed-at-stewards.md) | 0.7.0 | current |

@@ -44,10 +44,13 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [Python stayed with a group that had lost its right](../bugs/python-never-chose-again.md) | 0.8.0 | current |
 | [One node's UDP stood for every node's](../bugs/one-regions-udp-stood-for-all.md) | 0.8.0 | current |
 | [After an outage, an agent with a good certificate answered 403](../bugs/forbidden-after-an-outage.md) | 0.8.0 | current |
+| [Ended sessions' secrets stayed in a node's memory](../bugs/ended-sessions-stayed-in-memory.md) | 0.8.0 | current |
 | [Replicas signed certificates that reached nobody](../bugs/certificates-for-nobody.md) | 0.8.0 | current |
+| [A write that was never sent counted as in doubt](../bugs/an-unsent-write-was-in-doubt.md) | 0.8.0 | current |
 | [A single derive ignored `Kedge-App`](../bugs/a-single-derive-ignored-kedge-app.md) | 0.8.0 | current |
 | [A login's taps and dials called each other off](../bugs/a-logins-ways-called-each-other-off.md) | 0.8.0 | current |
 | [A held write undid what followed its repeat, without an agent](../bugs/a-held-write-undid-a-direct-clients-repeat.md) | 0.8.0 | current |
+| [A client whose own nodes were silent waited for a stall to end](../bugs/a-client-waited-out-its-silent-nodes.md) | 0.8.0 | current |
 | [Only a pong ended a refusal](../bugs/only-a-pong-ended-a-refusal.md) | 0.7.0 | current |
 | [A young client held its requests when its region went](../bugs/a-young-client-without-a-refuge.md) | 0.7.0 | current |
 | [A client that lagged took its region for lost](../bugs/a-lagging-client-hurried.md) | 0.7.0 | current |

@@ -33,7 +33,7 @@ use zeroize::Zeroizing;
 use self::{carrier::Carrier, failure::identify, finish::Finish, path::Path};
 pub(super) use self::{
     carrier::local_for,
-    dial::{Dialler, Means, in_time},
+    dial::{Dialler, Means, in_time, is_well},
     failure::Undialled,
     rest::Waking,
 };
@@ -70,6 +70,8 @@ pub(crate) struct Connection {
     pub handshake: Duration,
     pub inbox: Vec<u8>,
     pub outbox: Vec<u8>,
+    /// The writes in the outbox that wait for a stream, and have gone no other way.
+    pub unsent_writes: Vec<u64>,
     written: usize,
     is_full: bool,
     /// When the stream last took more, after it had been full.
@@ -142,6 +144,7 @@ impl Connection {
             is_declined: false,
             inbox: Vec::new(),
             outbox: Vec::new(),
+            unsent_writes: Vec::new(),
             written: 0,
             is_full: false,
             drained: None,

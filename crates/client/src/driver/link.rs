@@ -383,6 +383,11 @@ impl Link {
         self.unanswered.filter(|_| self.connection.is_resting())
     }
 
+    /// Since when it has owed an answer that it could give alone, in datagrams or on its stream.
+    pub fn owes_since(&self) -> Option<Instant> {
+        self.unanswered
+    }
+
     pub fn unanswered_for(&self, now: Instant) -> Duration {
         self.unanswered()
             .map_or(Duration::ZERO, |since| now - since)

@@ -291,6 +291,7 @@ impl Driver {
 
     fn run_timers(&mut self, now: Instant) {
         self.pool.call_the_roll(!self.calls.is_empty(), now);
+        self.pool.send_scouts(now);
         if self.pool.upkeep_at() <= now {
             let calls = &self.calls;
             let is_awaited = |link| calls.values().any(|call| call.awaits(link));

@@ -12,6 +12,7 @@ mod login;
 mod means;
 mod rest;
 mod roll_call;
+mod scouts;
 mod search;
 mod seeds;
 mod upkeep;
@@ -75,6 +76,7 @@ pub(super) struct Pool {
     way: gate::Way,
     roll_call: Option<roll_call::RollCall>,
     dials: Vec<Dial>,
+    scouts: scouts::Scouts,
     activity: rest::Activity,
     atlas: Atlas,
     trust: Arc<Trust>,
@@ -117,6 +119,7 @@ impl Pool {
             trouble: None,
             app: None,
             dials: Vec::new(),
+            scouts: scouts::Scouts::default(),
             activity: rest::Activity::new(now),
             atlas: Atlas::new(config.region),
             tls: config.tls,
@@ -390,7 +393,8 @@ impl Pool {
         self.unpolled || self.links.iter().any(|link| link.broken.is_some())
     }
 
-    pub fn take_broken(&mut self) -> Option<(LinkId, Error)> {
+    /// With the writes that it has taken and never sent.
+    pub fn take_broken(&mut self) -> Option<(LinkId, Error, Vec<u64>)> {
         let index = self.links.iter().position(|link| link.broken.is_some())?;
         let (link, now) = (self.links.swap_remove(index), Instant::now());
         let error = link.broken?;
@@ -400,17 +404,17 @@ impl Pool {
             self.atlas.shun(link.connection.incarnation, now);
             self.failed(error.clone(), now);
         }
-        Some((link.id, error))
+        Some((link.id, error, link.connection.unsent_writes))
     }
 
     pub fn upkeep_at(&self) -> Instant {
         self.upkeep_at
     }
 
-    /// When it must next be kept up, or a pause ends.
+    /// When it must next be kept up, a pause ends, or its scouts leave.
     pub fn due(&self) -> Instant {
         let pauses = self.links.iter().filter_map(Link::paused_until);
-        pauses.fold(self.upkeep_at, Instant::min)
+        (pauses.chain(self.scouts_due())).fold(self.upkeep_at, Instant::min)
     }
 
     fn upkeep_by(&mut self, at: Instant) {

@@ -61,8 +61,8 @@ impl Driver {
                 call.in_doubt |= link.connection.may_have_lost(id).is_some();
             }
         }
-        while let Some((link, error)) = self.pool.take_broken() {
-            self.link_lost(link, &error, Instant::now());
+        while let Some((link, error, unsent)) = self.pool.take_broken() {
+            self.link_lost(link, &error, &unsent, Instant::now());
         }
         more
     }
@@ -228,9 +228,13 @@ impl Driver {
                 };
             }
             _ if id == PING_ID => {
-                return self
-                    .pool
-                    .ponged(index, reply == Reply::Pong, self.lease.is_good(), now);
+                let is_relief = reply == Reply::Pong && self.pool.relieves_home(index, now);
+                (self.pool).ponged(index, reply == Reply::Pong, self.lease.is_good(), now);
+                if is_relief {
+                    (self.calls.values_mut()).for_each(|call| call.leave_silent(&self.pool, now));
+                    self.wake_starved(now);
+                }
+                return;
             }
             _ => {}
         }
@@ -490,12 +494,12 @@ impl Driver {
         link.broken = Some(Error::new(Code::Unavailable, why));
     }
 
-    fn link_lost(&mut self, link: LinkId, error: &Error, now: Instant) {
+    fn link_lost(&mut self, link: LinkId, error: &Error, unsent: &[u64], now: Instant) {
         self.watches.retain(|&(its, _), _| its != link);
         let lost = self.calls.iter_mut().filter(|(_, call)| call.awaits(link));
         let lost = lost.map(|(&id, call)| {
             // A node that refused the certificate has read nothing that came after it.
-            call.in_doubt |= error.code != Code::Forbidden;
+            call.in_doubt |= error.code != Code::Forbidden && !unsent.contains(&id);
             (id, call.caller.is_none())
         });
         let is_alone = (self.pool.links.iter()).all(|it| it.health == Health::Untried);

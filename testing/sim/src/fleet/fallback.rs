@@ -2,7 +2,7 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use kedge_core::lease::RosterEntry;
+use kedge_core::{error::Code, lease::RosterEntry};
 use tokio::time::{Instant, sleep};
 
 use super::{CLIENTS, Fleet, ON_TIME, Udp};
@@ -106,5 +106,30 @@ async fn a_new_client_that_is_refused_at_home_dials_abroad() {
             "seed {seed}: {:?}",
             began.elapsed()
         );
+    }
+}
+
+/// As behind a balancer, which sends the stream that a long write needs to another node.
+#[tokio::test(start_paused = true)]
+async fn a_long_write_is_in_doubt_only_once_it_has_had_a_stream() {
+    for (has_stream, code) in [(false, Code::Unavailable), (true, Code::OutcomeUnknown)] {
+        let mut fleet = Fleet::sized(Udp::Open, 1, (1, 20));
+        fleet.grow(1);
+        sleep(10 * SECOND).await;
+        let (node, before) = (fleet.nodes[0].clone(), fleet.handshakes());
+        node.is_dead.store(!has_stream, Relaxed);
+        // It dies as it takes the stream's first bytes.
+        node.slowness.store(1000, Relaxed);
+        tokio::spawn(async move {
+            while !node.is_dead.load(Relaxed) {
+                sleep(Duration::from_millis(1)).await;
+                (node.is_dead).fetch_or(node.handshakes.load(Relaxed) > before, Relaxed);
+            }
+        });
+        let error = fleet.clients[0]
+            .put("a", vec![0; 60_000])
+            .await
+            .unwrap_err();
+        assert_eq!(error.code, code, "{error}");
     }
 }

@@ -287,15 +287,37 @@ async fn nodes_that_each_stop_for_a_moment_every_few_seconds_make_next_to_nobody
     assert!(share > 0.9999, "{share}");
 }
 
-/// They take that for a stall of every node, which their dials would make worse.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "some are late")]
-async fn known_issue_clients_whose_own_nodes_fall_silent_together_are_slow_to_try_others() {
-    let mut fleet = Fleet::sized(Udp::Open, 1, (12, 1));
+/// Some clients then have no node that answers, at home or abroad.
+async fn silence_a_third(udp: Udp) -> Fleet {
+    let mut fleet = Fleet::sized(udp, 1, (12, 1));
     fleet.settle().await;
     let silent = ["node-0", "node-1", "node-2", "node-3"];
     fleet.stall(|entry| silent.contains(&&*entry.address), 100);
+    fleet
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_whose_own_nodes_fall_silent_together_find_others_in_time() {
+    let late = silence_a_third(Udp::Open).await.stays_late().await;
+    assert_eq!(late, Duration::ZERO);
+}
+
+/// They can't tap, so they take that for a stall of every node, which their dials would make worse.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "some are late")]
+async fn known_issue_without_udp_clients_whose_own_nodes_fall_silent_are_slow_to_try_others() {
+    let mut fleet = silence_a_third(Udp::Blocked).await;
     let late = fleet.stays_late_under(8000).await;
-    fleet.stays_late_under(1).await;
     assert!(late.is_zero(), "some are late for {late:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_fleet_finds_the_last_node_of_its_region_in_time() {
+    for seed in 1..=4 {
+        let mut fleet = Fleet::sized(Udp::Open, seed, (15, 20));
+        fleet.grow(CLIENTS / 6);
+        fleet.run(20, USUAL).await;
+        fleet.stall(|entry| entry.node.0[0] < 12, 100);
+        assert_eq!(fleet.stays_late().await, Duration::ZERO, "seed {seed}");
+    }
 }

@@ -160,8 +160,8 @@ async fn a_frozen_region_makes_next_to_nobody_late_although_a_refuge_has_hiccups
 }
 
 /// It must first notice, and then shake hands abroad.
-#[tokio::test(start_paused = true)]
-async fn a_young_client_that_has_no_refuge_waits_only_for_its_dial() {
+/// The longest, of clients whose region freezes before they have a refuge.
+async fn wait_of_the_young() -> Duration {
     let mut regions = Regions::settled().await;
     (0..60).for_each(|_| regions.add_client());
     let (young, mut waits) = (&regions.fleet.clients[CLIENTS..], JoinSet::new());
@@ -181,8 +181,20 @@ async fn a_young_client_that_has_no_refuge_waits_only_for_its_dial() {
     ask();
     sleep(DERIVE_ON_TIME + SECOND / 200).await;
     ask();
-    let longest = waits.join_all().await.into_iter().max().unwrap();
+    waits.join_all().await.into_iter().max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_young_client_that_has_no_refuge_waits_only_for_its_dial() {
+    let longest = wait_of_the_young().await;
     assert!(longest < SECOND / 2, "{longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is late")]
+async fn known_issue_a_young_client_is_late_when_its_region_is_lost() {
+    let longest = wait_of_the_young().await;
+    assert!(longest <= DERIVE_ON_TIME, "it is late: {longest:?}");
 }
 
 #[tokio::test(start_paused = true)]

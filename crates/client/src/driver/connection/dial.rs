@@ -2,7 +2,11 @@
 
 use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
-use kedge_core::{frames::datagram::opening::Fitness, hello::Hello, limits::DEADLINE};
+use kedge_core::{
+    frames::datagram::opening::Fitness,
+    hello::{Hello, Need},
+    limits::DEADLINE,
+};
 use kedge_sockets::{Found, connect, look_up};
 use rustls::ClientConfig;
 use tokio::{
@@ -175,6 +179,22 @@ impl Dialler {
             .await?;
         Connection::over(stream, began.elapsed())
     }
+}
+
+/// Taps a node, and waits for ever if it is silent.
+pub(in crate::driver) async fn is_well(address: String, source: Option<IpAddr>) -> bool {
+    let tap = async {
+        let mut opener =
+            match surroundings::replaced(|it| it.open(&address, Hello::new(None, Need::Extra))) {
+                Some(opened) => Opener::over(Carrier::Simulated(
+                    opened.ok_or(io::ErrorKind::Unsupported)?.0,
+                )),
+                None => Opener::to(&look_up(&address).await?, source)?,
+            };
+        opener.tap()?;
+        opener.hear().await
+    };
+    matches!(tap.await, Ok(Word::Here(Fitness::Well)))
 }
 
 /// A new client dials several nodes at once, and TCP would repeat each dial every second. A crowd's repeats alone can

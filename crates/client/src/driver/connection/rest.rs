@@ -42,6 +42,9 @@ impl Connection {
             },
             _ => self.keep_stream(),
         }
+        if is_write && self.is_resting() && self.outbox.len() > start {
+            self.unsent_writes.push(frame.id);
+        }
     }
 
     pub fn keep_stream(&mut self) {
@@ -101,6 +104,8 @@ impl Connection {
     pub fn attach(&mut self, new: Self) {
         (self.stream, self.offered, self.waking) = (new.stream, new.offered, None);
         self.has_answered = new.has_answered;
+        // † They leave now, so their outcome is unknown if the link is lost.
+        self.unsent_writes = Vec::new();
         if let Some(path) = &mut self.path {
             path.hand_over_unheard(&mut self.outbox);
         }

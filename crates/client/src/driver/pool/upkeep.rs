@@ -239,7 +239,7 @@ impl Pool {
         }
     }
 
-    fn has_room(&self) -> bool {
+    pub(super) fn has_room(&self) -> bool {
         self.links.len() + self.dials.len() < MAX_LINKS + 2 * WARM_LINKS
     }
 
