@@ -13,6 +13,10 @@ While it runs, it checks the copies at each new process of a steward, and asks f
 
 My first thought was to overwrite whatever differs. But then a bad sector at the leaver spoils the only good copy. So only batches that open under the node's key replace anything. A steward that hands on another's trail has no key, and tries another steward, or exits with 1.
 
+## What a tester found in that
+A node that was stopped before its boot had a view exited with 0: I had assumed that it had no records, and forgot its earlier boots. And beside full stewards a leaver never exited. They refused its first offer and answered the later ones, and any answer counted as progress. Now only a longer copy, a check or a mend does, and a node waits a second once every steward has failed.
+While the permanent nodes refused, a leaver exited with 0 on another spare's word. It still leaves a copy there, but exits with 1 unless every member is known to be passing. And a node whose steward was lost offered the next its older files late, and only for spare room. They now go at once if that steward has left the view, and after 40 s if it is only silent.
+
 ## Room
 | | Verdict |
 |---|---|

@@ -40,8 +40,6 @@ pub struct Outbox {
     own: Subfolder,
     handed: Arc<Handed>,
     stewards: HashMap<IncarnationId, Steward>,
-    /// How much of each file any steward has had.
-    given: HashMap<String, u64>,
     /// Files of its own that the node has replaced by kept ones.
     thinned: BTreeSet<String>,
     /// The length at which a file was found not to be what its name says.
@@ -54,6 +52,8 @@ struct Steward {
     files: HashMap<String, Held>,
     /// Whether time has gone by, in sending or checking, since it was asked for all lengths.
     has_worked: bool,
+    /// It does more than stand in for another.
+    is_reviewed: bool,
 }
 
 impl Outbox {
@@ -63,7 +63,6 @@ impl Outbox {
             own,
             handed,
             stewards: HashMap::new(),
-            given: HashMap::new(),
             thinned: BTreeSet::new(),
             foreign: HashMap::new(),
             is_last: false,
@@ -85,7 +84,9 @@ impl Outbox {
 
     /// Has that steward asked for its lengths again, and then sent the older files that it lacks.
     pub fn review(&mut self, steward: IncarnationId) {
-        for held in self.stewards.entry(steward).or_default().files.values_mut() {
+        let steward = self.stewards.entry(steward).or_default();
+        steward.is_reviewed = true;
+        for held in steward.files.values_mut() {
             (held.length, held.is_postponed) = (None, false);
         }
     }
@@ -94,22 +95,24 @@ impl Outbox {
         self.thinned.extend(names.iter().map(Name::to_string));
     }
 
-    /// `keys` are this node's.
+    /// Returns whether that has brought the hand-over further. `keys` are this node's.
     pub fn note_taken(
         &mut self,
         steward: IncarnationId,
         sent: Vec<Sent>,
         taken: &Taken,
         keys: &[AuditKey],
-    ) {
+    ) -> bool {
+        let mut is_further = false;
         for ((place, sent), &length) in (0..).zip(sent).zip(&taken.lengths) {
             let is_whole = length >= sent.range.end;
             let differs = is_whole && taken.differing.contains(&place);
             let sound = differs.then(|| self.sound_parts(&sent.name, keys).unwrap_or_default());
-            let given = self.given.entry(sent.name.clone()).or_default();
-            *given = length.max(*given);
             let files = &mut self.stewards.entry(steward).or_default().files;
             let held = files.entry(sent.name).or_default();
+            // A steward that has refused one piece takes none after it, and still answers for those.
+            let is_append = matches!(sent.purpose, Purpose::Append | Purpose::Refill);
+            is_further |= Some(length) > held.length || (is_whole && !is_append);
             held.note_length(length, self.is_last);
             match (sent.purpose, sound) {
                 (Purpose::Check { .. }, Some(sound)) => held.note_differing(sent.range, &sound),
@@ -119,6 +122,7 @@ impl Outbox {
                 _ => {}
             }
         }
+        is_further
     }
 
     /// Whether the piece is one by which it asks what a steward has.
@@ -178,7 +182,6 @@ impl Outbox {
 
     fn forget_all_but(&mut self, own: &Files, others: &Files) {
         let is_listed = |name: &String| own.contains_key(name) || others.contains_key(name);
-        self.given.retain(|name, _| is_listed(name));
         self.foreign.retain(|name, _| is_listed(name));
         for steward in self.stewards.values_mut() {
             (steward.files).retain(|name, it| {
@@ -198,14 +201,18 @@ impl Outbox {
         bytes: u64,
     ) -> io::Result<()> {
         let is_checked = load.delivery.format >= Format::V8;
-        let is_refill = is_checked && !self.is_last && self.given.get(name) >= Some(&bytes);
-        let steward = self.stewards.entry(load.delivery.steward.0).or_default();
-        let held = steward.files.entry(name.into()).or_insert_with(|| {
-            let mut held = Held::default();
-            // The steward that had it may be back in a moment.
-            held.is_postponed = is_refill;
-            held
-        });
+        let id = load.delivery.steward.0;
+        let has_it = |it: &Steward| {
+            it.files
+                .get(name)
+                .is_some_and(|it| it.length >= Some(bytes))
+        };
+        let is_elsewhere = (self.stewards.iter()).any(|it| *it.0 != id && has_it(it.1));
+        let steward = self.stewards.entry(id).or_default();
+        let held = steward.files.entry(name.into()).or_default();
+        let is_refill = is_checked && !self.is_last && held.greatest_length >= bytes;
+        // The steward that has it may be back in a moment.
+        let can_wait = held.is_postponed || (is_elsewhere && !steward.is_reviewed && !self.is_last);
         let folder = if is_own {
             &self.own
         } else {
@@ -229,7 +236,7 @@ impl Outbox {
         }
         let own_part =
             |it: &Range<u64>| Some(it.start..it.end.min(bytes)).filter(|it| !it.is_empty());
-        let lacking = own_part(&(length..bytes)).filter(|_| !(is_refill && held.is_postponed));
+        let lacking = own_part(&(length..bytes)).filter(|_| !can_wait);
         let unchecked = held.unchecked.iter().filter(|_| is_checked);
         let unchecked = Vec::from_iter(unchecked.filter_map(own_part));
         let damaged = Vec::from_iter(held.damaged.iter().filter_map(own_part));

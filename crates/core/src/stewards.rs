@@ -41,7 +41,7 @@ pub struct Piece {
 pub enum Purpose {
     #[default]
     Append,
-    /// The same, only if there is room to spare. A steward has had this file before.
+    /// The same, only if there is room to spare. The steward has had this file before.
     Refill,
     /// Whether the copy has this hash from the piece's offset up to `end`.
     Check { end: u64, hash: Hash },

@@ -12,12 +12,13 @@ pub struct Held {
     /// `None` until the steward is asked, or asked again.
     pub length: Option<u64>,
     last_length: Option<u64>,
+    pub greatest_length: u64,
     /// Of the bytes that it has. A check may find them `damaged`, and those are unchecked again once `mended`.
     pub unchecked: RangeSet<u64>,
     pub damaged: RangeSet<u64>,
     mended: RangeSet<u64>,
     losses: u8,
-    /// What it lacks can wait for the next review.
+    /// It has no room to spare, so what it lacks waits for the next review.
     pub is_postponed: bool,
     /// No further piece would make the copy right.
     pub is_beyond_mending: bool,
@@ -38,6 +39,7 @@ impl Held {
             self.is_beyond_mending |= checked_too && self.losses > MOST_LOSSES;
         }
         self.length = Some(length);
+        self.greatest_length = length.max(self.greatest_length);
     }
 
     pub fn note_same(&mut self, range: Range<u64>) {

@@ -103,10 +103,10 @@ impl Handing {
         self.asking.is_some()
     }
 
-    /// Whether it has a trail to hand over. It has made no record before its first view.
+    /// Whether it may have a trail to hand over.
     pub fn is_due(&self) -> bool {
         let format = self.gate.standing().view.as_ref().map(|it| it.format);
-        self.is_passing() && format >= Some(Format::V7)
+        self.is_passing() && format.is_none_or(|it| it >= Format::V7)
     }
 
     /// Once the trail is closed and on the disk. False if this disk may still have the only copy of something.

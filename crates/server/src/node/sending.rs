@@ -33,6 +33,8 @@ const STRANGERS_OFFER_BYTES: u64 = 64 << 10;
 const OFFER_PIECES: usize = 16;
 /// A steward that has failed comes last for this long.
 const DOUBTED_FOR: Duration = Duration::from_secs(30);
+/// If all the others have failed too.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Longer, so that one which only stands in is sent no older file.
 const REVIEW_EVERY: Duration = Duration::from_secs(40);
 /// For late answers.
@@ -64,6 +66,8 @@ pub(super) struct Sender {
     chosen: Option<(Choice, Instant)>,
     /// During the last hand-over.
     outcome: Option<Outcome>,
+    /// A passing node has all, for want of better.
+    has_stand_in: bool,
 }
 
 #[derive(Default, Clone, Copy)]
@@ -109,6 +113,7 @@ impl Sender {
             stewards: HashMap::new(),
             chosen: None,
             outcome: None,
+            has_stand_in: false,
         }
     }
 
@@ -123,6 +128,7 @@ impl Sender {
         let mut is_handed = false;
         for outcome in asked {
             self.outcome = Some(outcome);
+            self.has_stand_in = false;
             is_handed = (is_handed && !self.has_lost_some()) || self.hand_over();
             (self.outcome.take()).inspect(|it| _ = it.send(Some(is_handed)));
         }
@@ -131,12 +137,30 @@ impl Sender {
     fn hand_over(&mut self) -> bool {
         loop {
             match self.step(None) {
+                // † That one's disk may go next, and it hands nothing on if it is killed.
+                Step::Done if self.has_passed_over_a_permanent_member() => self.has_stand_in = true,
                 Step::Done => return true,
                 Step::NoSteward => return self.outbox.is_empty().unwrap_or(false),
                 Step::Taken => {}
                 Step::Failed => thread::sleep(LOOK_EVERY / 10),
             }
         }
+    }
+
+    fn has_passed_over_a_permanent_member(&self) -> bool {
+        let view = self.gate.standing().view.clone();
+        self.chosen.as_ref().is_some_and(|it| it.0.is_passing)
+            && view.is_some_and(|it| self.may_any_stay(&it))
+            && !self.outbox.is_empty().unwrap_or(false)
+    }
+
+    /// Only its own word says that a member leaves at its stop.
+    fn may_any_stay(&self, view: &View) -> bool {
+        view.slots.values().any(|it| {
+            let known = (it.incarnation.as_ref()).and_then(|it| self.stewards.get(&it.id));
+            let is_passing = it.issuer.is_some() || known.is_some_and(|it| it.is_passing);
+            it.node != self.gate.node && it.state == SlotState::Member && !it.leaving && !is_passing
+        })
     }
 
     /// Asks the steward that had all. One that is silent or stopping still has its disk, or hands that on.
@@ -164,10 +188,16 @@ impl Sender {
         while let Ok(late) = self.answers.try_recv() {
             self.hear(late);
         }
-        let view = self.gate.standing().view.clone();
-        let Some(view) = view.filter(|it| it.format >= Format::V7) else {
-            return Step::Done;
+        let Some(view) = self.gate.standing().view.clone() else {
+            // † Its disk may have the records of earlier boots.
+            return match self.outbox.is_empty().unwrap_or(false) {
+                true => Step::Done,
+                false => Step::Failed,
+            };
         };
+        if view.format < Format::V7 {
+            return Step::Done;
+        }
         self.stewards.retain(|it, _| view.seat_of(it).is_some());
         self.outbox.keep_to(|it| view.seat_of(it).is_some());
         self.outbox.note_thinned(self.tie.take_thinned());
@@ -181,6 +211,10 @@ impl Sender {
             return Step::NoSteward;
         };
         let id = choice.process.id;
+        let failed_at = self.stewards.get(&id).and_then(|it| it.failed_at);
+        if failed_at.is_some_and(|it| it.elapsed() < RETRY_AFTER) {
+            return Step::Failed;
+        }
         let earlier = self.chosen.take().filter(|it| it.0.process.id == id);
         let mut since = earlier.map_or_else(Instant::now, |it| it.1);
         // A steward of 0.7.0 would drop its oldest copy for each one that it gets again.
@@ -231,6 +265,7 @@ impl Sender {
     /// A member that stays, in this region if it can.
     fn choose(&self, view: &View) -> Option<Choice> {
         let me = self.gate.node;
+        let needs_better = self.has_stand_in && self.may_any_stay(view);
         let is_fit = |it: &Slot| {
             it.node != me && it.state == SlotState::Member && !it.leaving && !it.is_silent
         };
@@ -245,7 +280,8 @@ impl Sender {
                 slot.region != self.region,
                 Hash::of("kedge steward", &(me, slot.node)),
             );
-            (!known.is_out).then_some((rank, slot.node, process, is_passing))
+            let is_out = known.is_out || (is_passing && needs_better);
+            (!is_out).then_some((rank, slot.node, process, is_passing))
         });
         let (_, node, process, is_passing) = ranked.min_by_key(|it| it.0)?;
         Some(Choice {
@@ -323,15 +359,20 @@ impl Sender {
         self.tie.note_vouched(answer.recorded);
         match answer.taken {
             Ok(taken) if taken.lengths.len() == sent.len() => {
-                (self.outbox).note_taken(answer.from, sent, &taken, &self.gate.audit_keys());
-                self.outcome.as_ref().inspect(|it| _ = it.send(None));
+                let keys = self.gate.audit_keys();
+                if self.outbox.note_taken(answer.from, sent, &taken, &keys) {
+                    self.outcome.as_ref().inspect(|it| _ = it.send(None));
+                }
                 return true;
             }
             Ok(_) => known.pace.slow_down(),
             Err(Declined::Passing) => known.is_passing = true,
-            Err(Declined::Stopping) => known.is_out = true,
+            Err(Declined::Stopping) => (known.is_passing, known.is_out) = (true, true),
             Err(Declined::Stranger) if has_left => known.is_out = true,
-            Err(Declined::Stranger | Declined::Disk) => known.failed_at = Some(Instant::now()),
+            Err(Declined::Stranger | Declined::Disk) => {
+                known.failed_at = Some(Instant::now());
+                known.pace.slow_down();
+            }
         }
         false
     }
