@@ -36,14 +36,13 @@ pub fn node_of(name: &str) -> Option<NodeId> {
 
 /// Those that are undamaged, and so no other file under such a name. Their signatures are yet to be checked.
 pub fn list(folder: &Folder) -> io::Result<Vec<Signed<Deposit>>> {
-    list_of(folder, None)
+    Ok(among(folder, &folder.names()?))
 }
 
-/// The same, perhaps of only one node.
-pub fn list_of(folder: &Folder, only: Option<NodeId>) -> io::Result<Vec<Signed<Deposit>>> {
-    let is_wanted = |it: &String| node_of(it).is_some_and(|node| only.is_none_or(|it| it == node));
-    let names = folder.names()?.into_iter().filter(is_wanted);
-    Ok(names.filter_map(|name| read(folder, &name)).collect())
+/// The same, of only these files.
+pub fn among(folder: &Folder, names: &[String]) -> Vec<Signed<Deposit>> {
+    let names = names.iter().filter(|it| node_of(it).is_some());
+    names.filter_map(|name| read(folder, name)).collect()
 }
 
 /// Writes those that the folder lacks, or has damaged.

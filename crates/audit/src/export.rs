@@ -5,10 +5,11 @@ use std::{
     fs::{File, OpenOptions},
     io::{self, Read, Seek, SeekFrom, Write},
     path::Path,
+    sync::Arc,
 };
 
 use kedge_core::{
-    audit::AuditHead,
+    audit::{AuditHead, AuditKey},
     crypto::Signed,
     deposit::Deposit,
     ids::{NodeId, Nonce},
@@ -48,7 +49,8 @@ impl Seen {
 /// The node's side. Each item is a file's name and its next bytes.
 pub struct Unseen {
     seen: Seen,
-    only: Option<NodeId>,
+    /// A steward knows which of its many files are that node's.
+    only: Option<(Arc<Handed>, NodeId)>,
     /// These bytes leave the node unchecked, so they must come from its own files.
     folder: Option<Folder>,
     files: std::vec::IntoIter<Name>,
@@ -56,7 +58,7 @@ pub struct Unseen {
     /// How far each file that was listed has been sent.
     sent: BTreeMap<Name, u64>,
     needless: Needless,
-    /// Those that are yet to be sent. They are few and small, so each reader gets them all.
+    /// Those that are yet to be sent.
     deposits: Vec<Signed<Deposit>>,
 }
 
@@ -66,22 +68,29 @@ impl Unseen {
     }
 
     /// Of the copy that another node has handed over.
-    pub fn of_copy(handed: &Handed, node: NodeId, seen: Seen) -> io::Result<Self> {
-        Self::among(&handed.folder, Some(node), seen)
+    pub fn of_copy(handed: &Arc<Handed>, node: NodeId, seen: Seen) -> io::Result<Self> {
+        Self::among(&handed.folder, Some((handed.clone(), node)), seen)
     }
 
-    fn among(folder: &Subfolder, only: Option<NodeId>, seen: Seen) -> io::Result<Self> {
+    fn among(
+        folder: &Subfolder,
+        only: Option<(Arc<Handed>, NodeId)>,
+        seen: Seen,
+    ) -> io::Result<Self> {
         let folder = if_found(folder.open())?;
         let mut unseen = Self {
             seen,
             only,
-            deposits: (folder.as_ref()).map_or(Ok(Vec::new()), |it| deposits::list_of(it, only))?,
+            deposits: Vec::new(),
             folder,
             files: Default::default(),
             current: None,
             sent: BTreeMap::new(),
             needless: Needless::new(),
         };
+        if let Some(folder) = &unseen.folder {
+            unseen.deposits = deposits::among(folder, &unseen.names()?);
+        }
         unseen.take_on(unseen.unread()?);
         Ok(unseen)
     }
@@ -90,11 +99,24 @@ impl Unseen {
         Self { needless, ..self }
     }
 
+    /// For keys that the registry has, and so gives to the reader itself.
+    pub fn without_deposits_of(mut self, keys: &[AuditKey]) -> Self {
+        let known = BTreeSet::from_iter(keys.iter().map(AuditKey::fingerprint));
+        (self.deposits).retain(|it| !known.contains(&it.unverified().terms.key));
+        self
+    }
+
+    fn names(&self) -> io::Result<Vec<String>> {
+        match (&self.only, &self.folder) {
+            (_, None) => Ok(Vec::new()),
+            (None, Some(folder)) => folder.names(),
+            (Some((handed, node)), _) => Ok(handed.of(|it| it == node)?.into_keys().collect()),
+        }
+    }
+
     fn unread(&self) -> io::Result<Vec<Name>> {
-        let names = self.folder.as_ref().map(Folder::names).transpose()?;
-        let names = names.iter().flatten();
-        let mut files = Vec::from_iter(names.filter_map(|it| Name::parse(it.as_ref())));
-        files.retain(|it| self.only.is_none_or(|node| node == it.node));
+        let names = self.names()?;
+        let mut files = Vec::from_iter(names.iter().filter_map(|it| Name::parse(it.as_ref())));
         files.sort();
         let is_passed = |name: &Name, next: Option<&Name>| {
             let read = (self.seen.chains.get(&name.chain)).map_or(0, |head| head.batches);
@@ -155,6 +177,13 @@ impl Unseen {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => None,
                 file => Some((name, file.map_err(|it| naming(name, it))?)),
             };
+            // Each piece takes a round trip, and each boot and each key has left a file.
+            if let Some((name, file)) = &mut self.current
+                && !name.is_kept
+                && file.stream_position()? >= file.metadata()?.len()
+            {
+                self.current = None;
+            }
         }
         let (name, file) = self.current.as_mut().expect("the loop has found one");
         let mut piece = wire::encode(&name.to_string());

@@ -1,6 +1,7 @@
 //! The trail's files: their names, and the authentic batches in them.
 
 use std::{
+    collections::BTreeSet,
     fmt,
     fs::{File, Metadata},
     io::{self, Read as _},
@@ -127,6 +128,25 @@ impl Batches {
             },
             is_in_damage: false,
         }
+    }
+
+    /// The generations that its first batches name, of those that no key opens. A file has one, unless it is damaged.
+    pub fn unopened(mut self) -> io::Result<BTreeSet<u32>> {
+        const BATCHES_TRIED: usize = 3;
+        let (mut generations, mut tried) = (BTreeSet::new(), 0);
+        while tried < BATCHES_TRIED
+            && let Some(piece) = self.pieces.next().transpose()?
+        {
+            if let Some(header) = piece.header.filter(|_| !piece.is_unfinished) {
+                let generation = header.generation;
+                if self.authentic(header, &piece.bytes).is_some() {
+                    return Ok(BTreeSet::new());
+                }
+                generations.insert(generation);
+                tried += 1;
+            }
+        }
+        Ok(generations)
     }
 
     fn read(&mut self) -> io::Result<Option<(u64, Option<Batch>)>> {

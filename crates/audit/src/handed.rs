@@ -54,12 +54,15 @@ impl Handed {
     }
 
     pub fn nodes(&self) -> io::Result<BTreeSet<NodeId>> {
-        Ok(self.shelf()?.nodes().collect())
+        Ok(self.shelf()?.trails().map(|it| it.0).collect())
     }
 
-    /// An export has begun, so copies that are complete will soon not be the only ones.
-    pub fn note_export(&self, now: SystemTime) {
-        self.shelf.lock().note_export(now);
+    /// Returns each trail's bytes on the disk. Copies that are complete will soon not be the only ones.
+    pub fn begin_export(&self, now: SystemTime) -> io::Result<BTreeMap<NodeId, u64>> {
+        let mut shelf = self.shelf()?;
+        shelf.set(if_found(self.folder.open())?.map_or(Ok(Files::new()), |it| list(&it))?);
+        shelf.note_export(now);
+        Ok(shelf.trails().collect())
     }
 
     pub(crate) fn of(&self, is_wanted: impl Fn(&NodeId) -> bool) -> io::Result<Files> {

@@ -125,6 +125,17 @@ impl Folder {
         self.files.iter().map(|(name, _)| name.node).collect()
     }
 
+    /// The generations of the keys that this node's files need, besides these.
+    pub fn unopened(&self, node: NodeId, keys: &[AuditKey]) -> io::Result<BTreeSet<u32>> {
+        let mut generations = BTreeSet::new();
+        for (name, path) in self.files.iter().filter(|(name, _)| name.node == node) {
+            if let Some(file) = kedge_folder::if_found(kedge_folder::open_file(path))? {
+                generations.extend(Batches::new(file, *name, keys).unopened()?);
+            }
+        }
+        Ok(generations)
+    }
+
     /// Checks each chain of `node` that is on disk or among `heads`, and passes on each authentic
     /// record once. Ask the registry for `heads` first, so that a running node is ahead of them.
     pub fn read(

@@ -475,6 +475,19 @@ fn a_deposit_that_comes_in_mid_file_is_stored_with_the_next_batch() {
     let mut files = Folder::default();
     files.add(folder.path()).unwrap();
     assert_eq!(files.deposits, [deposit]);
+
+    // A reader gets it unless the registry has its key. It gets no piece of a file that it has.
+    let end = files
+        .read(NODE, std::slice::from_ref(&key), &[], |_| {})
+        .unwrap()[0]
+        .end;
+    let (place, mut seen) = (Subfolder::at(folder.path()).unwrap(), Seen::default());
+    seen.chains.insert(end.chain, end);
+    let pieces = |keys: &[AuditKey]| {
+        let unseen = Unseen::new(&place, seen.clone()).unwrap();
+        unseen.without_deposits_of(keys).count()
+    };
+    assert_eq!([pieces(&[]), pieces(&[key])], [1, 0]);
 }
 
 #[test]

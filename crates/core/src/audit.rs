@@ -53,10 +53,12 @@ impl PartialEq for AuditKey {
 impl AuditKey {
     /// One for each of a node's keys, oldest first.
     pub fn all(node_keys: &[SecretKey]) -> impl Iterator<Item = Self> {
-        node_keys.iter().zip(0..).map(|(key, generation)| Self {
-            generation,
-            key: key.subkey("kedge audit key", &[]),
-        })
+        (node_keys.iter().zip(0..)).map(|(key, generation)| Self::of(key, generation))
+    }
+
+    pub fn of(node_key: &SecretKey, generation: u32) -> Self {
+        let key = node_key.subkey("kedge audit key", &[]);
+        Self { generation, key }
     }
 
     /// Tells it from other keys, and gives nothing away.

@@ -437,18 +437,23 @@ impl RegistryRoot {
 
     /// A later root's keys to all nodes' audit trails, one for each generation up to `newest`.
     pub fn audit_keys(&self, newest: u32) -> impl Iterator<Item = AuditKey> {
-        (0..=newest).map(|generation| AuditKey {
-            generation,
-            key: (self.0).subkey("kedge audit keys", &generation.to_be_bytes()),
-        })
+        (0..=newest).map(|generation| self.audit_key(generation))
+    }
+
+    pub fn audit_key(&self, generation: u32) -> AuditKey {
+        let key = (self.0).subkey("kedge audit keys", &generation.to_be_bytes());
+        AuditKey { generation, key }
     }
 
     /// A node's keys, one for each generation up to `newest`.
     pub fn node_keys(&self, node: &NodeId, newest: u32) -> Vec<SecretKey> {
+        (0..=newest).map(self.node_key(node)).collect()
+    }
+
+    /// By generation.
+    pub fn node_key(&self, node: &NodeId) -> impl Fn(u32) -> SecretKey {
         let base = self.0.subkey("kedge node key", &node.0);
-        (0..=newest)
-            .map(|generation| base.subkey("generation", &generation.to_be_bytes()))
-            .collect()
+        move |generation| base.subkey("generation", &generation.to_be_bytes())
     }
 }
 

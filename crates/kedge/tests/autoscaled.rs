@@ -3,15 +3,19 @@
 use std::{
     collections::BTreeMap,
     fs,
+    io::{BufRead as _, BufReader},
+    net::TcpStream,
     path::{Path, PathBuf},
+    process::Stdio,
 };
 
+use kedge_server::config::{ConfigFile as _, NodeConfig};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::common::{
     Cluster, Curl, Run as _, Running, kedge, own_address,
-    settings::reconfigure,
+    settings::{config_of, reconfigure},
     signal,
     snapshots::{copy, put_back},
     wait_for, wait_until,
@@ -19,6 +23,7 @@ use crate::common::{
 
 struct Spare {
     id: Value,
+    address: String,
     curl: Curl,
     process: Running,
     folder: PathBuf,
@@ -35,6 +40,7 @@ fn spares<const N: usize>(cluster: &Cluster) -> [Spare; N] {
         let pem = &cluster.manifest.apps["demo"].pem;
         Spare {
             id: made.json()["id"].take(),
+            address: address.to_string(),
             curl: Curl::new(&cluster.manifest.ca, pem, &format!("https://{address}")),
             process: Running::serve("node", &folder),
             folder,
@@ -392,8 +398,7 @@ fn a_node_that_no_steward_has_relieved_exits_with_1_although_it_stays_a_member()
 }
 
 #[test]
-#[should_panic(expected = "the export passes for whole")]
-fn known_issue_an_emptied_registry_forgets_a_revoked_nodes_trail() {
+fn a_revoked_nodes_trail_that_an_emptied_registry_has_forgotten_is_a_gap() {
     let (mut cluster, mut lines) = (Cluster::with(&["--nodes", "4"]), Vec::new());
     let revoked = cluster.manifest.nodes[3].id.clone();
     read(&cluster.curl("demo", 3), "early");
@@ -418,4 +423,162 @@ fn known_issue_an_emptied_registry_forgets_a_revoked_nodes_trail() {
         reads(&lines).contains_key("early") || !nodes_of(&lines, "gap").is_empty(),
         "the export passes for whole"
     );
+    // Once, and not for a machine that this registry knows never to have joined.
+    let unlisted = ["node", "revoke", "--unlisted", &"ab".repeat(16)];
+    cluster.admin(&unlisted).ok();
+    export(&cluster, &mut lines);
+    let gaps = nodes_of(&lines, "gap");
+    assert_eq!(gaps.iter().filter(|it| ***it == revoked).count(), 1);
+    assert!(!gaps.contains(&&json!(unlisted[3])));
+}
+
+#[test]
+fn a_copy_that_grows_after_its_trails_end_is_fetched_again() {
+    let (cluster, mut lines) = (Cluster::start(), Vec::new());
+    let [mut spare] = spares(&cluster);
+    read(&spare.curl, "last");
+    assert!(spare.process.stop(Signal::TERM).success());
+    let folders = (cluster.manifest.nodes.iter()).map(|it| it.data.join("audit-of-others"));
+    let copies = folders.flat_map(|it| files_in(&it));
+    let copies = Vec::from_iter(copies.map(|it| (fs::read(&it).unwrap(), it)));
+    for (whole, path) in &copies {
+        fs::write(path, &whole[..50]).unwrap();
+    }
+    wait_until("its end", || export(&cluster, &mut lines) != 5);
+    assert!(reads(&lines).is_empty());
+    for (whole, path) in &copies {
+        fs::write(path, whole).unwrap();
+    }
+    for _ in 0..2 {
+        export(&cluster, &mut lines);
+        assert_eq!(reads(&lines), [("last", 1)].into());
+    }
+}
+
+#[test]
+fn neither_a_new_key_nor_a_leavers_return_during_an_export_is_a_loss() {
+    let mut cluster = Cluster::with(&["--nodes", "4"]);
+    // Trails are printed in this order.
+    let mut order = [0, 1, 2, 3];
+    order.sort_by_key(|it| cluster.manifest.nodes[*it].id.clone());
+    let [busy, other, _, leaver] = order;
+    let node = cluster.manifest.nodes[leaver].clone();
+    let mut config = NodeConfig::load(&config_of(&node)).unwrap();
+    config.leave_on_stop = true;
+    config.save(&config_of(&node)).unwrap();
+    cluster.stop(&node, Signal::TERM);
+    cluster.restart(&node);
+    read(&cluster.curl("demo", leaver), "before");
+    let names = json!({"names": Value::from_iter((0..500).map(|it| format!("{it:0300}")))});
+    let json = ["Content-Type: application/json", "X-Request-Id: many"];
+    wait_until("more lines than a pipe takes", || {
+        (cluster.curl("demo", busy)).request(
+            "POST",
+            "/v1/read",
+            &json,
+            names.to_string().as_bytes(),
+        );
+        cluster.admin(&["audit", "export"]).stdout.len() > 200_000
+    });
+    let node = cluster.manifest.nodes[leaver].clone();
+    cluster.stop(&node, Signal::TERM);
+
+    let mut command = kedge(&cluster.manifest.admin);
+    let command = command.args(["audit", "export"]).stdout(Stdio::piped());
+    let mut export = command.spawn().unwrap();
+    let lines = BufReader::new(export.stdout.take().unwrap()).lines();
+    let mut lines = lines.map(|it| it.unwrap().parse::<Value>().unwrap());
+    lines.find(|it| it["event"] == "get").unwrap();
+    cluster.admin(&["root", "replace"]).ok();
+    cluster.restart(&node);
+    wait_until("records of both under the new key", || {
+        read(&cluster.curl("demo", other), "other");
+        read(&cluster.curl("demo", leaver), "returned");
+        let stays = cluster.manifest.nodes.iter().filter(|it| it.id != node.id);
+        let find = ["audit", "find", "--json", "--request-id", "returned"].into_iter();
+        let line = Vec::from_iter(find.chain(stays.map(|it| it.data.to_str().unwrap())));
+        cluster.admin(&line).json()["matches"] != 0
+    });
+    let lines = Vec::from_iter(lines);
+    let is_odd = |it: &&Value| it["event"] == "gap" || it["event"] == "unclosed";
+    assert_eq!(lines.iter().find(is_odd), None);
+    assert!(reads(&lines).contains_key("other"));
+    assert!(matches!(export.wait().unwrap().code(), Some(0 | 5)));
+}
+
+#[test]
+fn a_cursor_with_thousands_of_silent_nodes_goes_on_and_forgets_those_that_nobody_knows() {
+    let (cluster, mut lines) = (Cluster::start(), Vec::new());
+    wait_until("a whole export", || export(&cluster, &mut lines) == 0);
+    let text = || fs::read_to_string(cluster.path("cursor")).unwrap();
+    let mut cursor: Value = text().parse().unwrap();
+    for number in 1..=7000 {
+        let place = json!({"chains": {}, "kept": [], "was_silent": true});
+        cursor["trails"][format!("{number:032x}")] = place;
+    }
+    fs::write(cluster.path("cursor"), cursor.to_string()).unwrap();
+    wait_until("a whole export", || export(&cluster, &mut lines) == 0);
+    assert!(nodes_of(&lines, "caught_up").len() >= 7000);
+    wait_until("a small cursor", || {
+        export(&cluster, &mut lines) == 0 && text().len() < 5000
+    });
+}
+
+#[test]
+fn a_node_that_was_off_at_a_cursors_first_run_gives_nothing_from_before_its_since() {
+    let (mut cluster, mut lines) = (Cluster::start(), Vec::new());
+    let time_of = |cluster: &Cluster, node, id| {
+        wait_for("its record", || {
+            read(&cluster.curl("demo", node), id);
+            let all = cluster.admin(&["audit", "export"]).text();
+            let line = all.lines().rfind(|it| it.contains(id))?;
+            Some(line.parse::<Value>().unwrap()["time"].as_str()?.to_owned())
+        })
+    };
+    time_of(&cluster, 2, "too-old");
+    let off = cluster.manifest.nodes[2].clone();
+    cluster.stop(&off, Signal::TERM);
+    let stopped = time_of(&cluster, 0, "stopped");
+    let since = wait_for("a later time", || {
+        Some(time_of(&cluster, 0, "later")).filter(|it| *it > stopped)
+    });
+    let first = ["audit", "export", "--cursor", "cursor", "--since", &since];
+    assert_eq!(cluster.admin(&first).code, Some(5));
+    cluster.restart(&off);
+    read(&cluster.curl("demo", 2), "new");
+    wait_until("its trail", || {
+        export(&cluster, &mut lines) == 0 && reads(&lines).contains_key("new")
+    });
+    assert!(!reads(&lines).contains_key("too-old"));
+}
+
+#[test]
+fn a_node_that_is_stopped_before_it_has_a_view_does_not_pass_its_earlier_boots_for_handed_over() {
+    let mut cluster = Cluster::start();
+    let [mut spare] = spares(&cluster);
+    read(&spare.curl, "earlier");
+    let data = spare.folder.join("data");
+    wait_until("a file", || !files_in(&data.join("audit")).is_empty());
+    spare.process.stop(Signal::KILL);
+    let servers = [&cluster.manifest.registry[..], &cluster.manifest.nodes[..]].concat();
+    servers.iter().for_each(|it| cluster.kill(it));
+    spare.process = Running::serve("node", &spare.folder);
+    wait_until("its port", || TcpStream::connect(&spare.address).is_ok());
+    assert_eq!(spare.process.stop(Signal::TERM).code(), Some(1));
+}
+
+#[test]
+fn a_leaver_that_only_another_spare_relieves_leaves_it_a_copy_and_exits_with_1() {
+    let cluster = Cluster::start();
+    for steward in &cluster.manifest.nodes {
+        fs::write(steward.data.join("audit-of-others"), "no folder").unwrap();
+    }
+    let [mut leaver, other] = spares(&cluster);
+    read(&other.curl, "serves");
+    read(&leaver.curl, "last");
+    assert_eq!(leaver.process.stop(Signal::TERM).code(), Some(1));
+    let data = other.folder.join("data");
+    let find = ["audit", "find", "--json", "--request-id", "last"];
+    let found = cluster.admin(&[&find[..], &[data.to_str().unwrap()]].concat());
+    assert_ne!(found.json()["matches"], 0);
 }

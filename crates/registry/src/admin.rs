@@ -123,7 +123,7 @@ pub enum Call {
     /// The newest admin actions, oldest first.
     Actions,
     Order(Box<Endorsed<Order>>),
-    /// The audit trails of these nodes, and of all others that have reported one.
+    /// The audit trails of these nodes, and of all others that have reported one. Its work grows with their keys.
     Audit(Vec<NodeId>),
     /// Some admin actions, oldest first, that end with the one of this number.
     ActionsThrough(u64),
@@ -154,6 +154,10 @@ pub enum Call {
     OpenDeposit(Box<kedge_core::crypto::Signed<kedge_core::deposit::Deposit>>),
     /// From format 7.
     Tenures,
+    /// From format 8: every trail that has a head, without its keys. Answered by [`Answer::Audit`].
+    AuditHeads,
+    /// From format 8: one node's trail, with the keys of at most [`GENERATIONS_IN_A_CALL`]. Answered by [`Answer::AuditWith`].
+    AuditOf(NodeId, Vec<u32>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -214,6 +218,8 @@ impl Answer {
         Some(trails)
     }
 }
+
+pub const GENERATIONS_IN_A_CALL: usize = 32;
 
 /// What it takes to read one key node's audit trail, and to see that none of it is missing.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -6,20 +6,20 @@ mod later_roots;
 mod papers;
 mod saved;
 mod shelf;
+mod trails;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use kedge_consensus::Authorisation;
 use kedge_core::{
     attest::Platform,
-    audit::AuditKey,
     crypto::{Signed, UnsealKey},
     custody::Duty,
     deposit::Deposit,
     epoch::ForeignEpoch,
     format::Format,
     foundings::sets,
-    ids::{Hash, IncarnationId, NodeId, Nonce, PublicKey},
+    ids::{Hash, IncarnationId, Nonce, PublicKey},
     policy::Caller,
     trust::{AdminSet, Endorsed, Succession},
     wire,
@@ -30,7 +30,7 @@ use crate::{
     Clock, Output, Registry, SlowAnswer, SlowReply,
     admin::{
         Action, Answer, Call, Delegates, Denial, Footing, Loss, NOT_IN_OFFICE, OVERTAKEN, Obstacle,
-        Order, Receipts, Recover, Reply, Request, Rosters, Session, Trail, Worded,
+        Order, Receipts, Recover, Reply, Request, Rosters, Session, Worded,
     },
     candidate::{Lineage, MAX_SLOTS},
     message::Errand,
@@ -90,7 +90,7 @@ enum Wish {
     /// Through this number.
     Actions(u64),
     Tenures,
-    Audit(Vec<NodeId>),
+    Audit(trails::Wanted),
     OpenDeposit(Box<Signed<Deposit>>),
     Admits(Box<Caller>),
     Foresee(Box<Action>),
@@ -205,7 +205,13 @@ impl Registry {
             Call::Admits(caller) => return Ok(Wish::Admits(caller)),
             Call::Foresee(action) => return Ok(Wish::Foresee(action)),
             Call::OpenDeposit(deposit) => return Ok(Wish::OpenDeposit(deposit)),
-            Call::Audit(nodes) if nodes.len() <= MAX_SLOTS => return Ok(Wish::Audit(nodes)),
+            Call::AuditHeads => return Ok(Wish::Audit(trails::Wanted::Heads)),
+            Call::AuditOf(node, generations) => {
+                return Ok(Wish::Audit(trails::Wanted::One(node, generations)));
+            }
+            Call::Audit(nodes) if nodes.len() <= MAX_SLOTS => {
+                return Ok(Wish::Audit(trails::Wanted::All(nodes)));
+            }
             Call::Audit(_) => return Err("name at most 5,000 nodes at a time".into()),
             Call::Order(endorsed) | Call::Insist(endorsed) => (endorsed, Rosters::default()),
             Call::Recover(endorsed, rosters) => match endorsed.statement.action {
@@ -422,10 +428,7 @@ impl Registry {
             Wish::Audit(_) if is_confirmed && self.awaits_root() => {
                 is_late.then(|| Answer::Pending(later_roots::AWAITS_ROOT.into()))
             }
-            Wish::Audit(nodes) if is_confirmed => Some(match self.later_audit_keys() {
-                keys if keys.is_empty() => Answer::Audit(self.trails(nodes)),
-                keys => Answer::AuditWith(self.trails(nodes), keys),
-            }),
+            Wish::Audit(wanted) if is_confirmed => Some(self.trails(wanted)),
             Wish::OpenDeposit(deposit) if is_confirmed => {
                 Some(self.open_deposit(deposit, &call.session.admin))
             }
@@ -512,21 +515,6 @@ impl Registry {
             _ => None,
         });
         certified.collect()
-    }
-
-    fn trails(&self, nodes: &[NodeId]) -> Vec<Trail> {
-        let state = self.state();
-        let mut heads: BTreeMap<_, _> = nodes.iter().map(|&node| (node, Vec::new())).collect();
-        for &(node, head) in &state.audit_heads {
-            heads.entry(node).or_default().push(head);
-        }
-        let trail = |(node, heads)| Trail {
-            node,
-            keys: AuditKey::all(&self.root.node_keys(&node, state.view.key_generation)).collect(),
-            heads,
-            ended_ms: state.trail_ended_ms(&node),
-        };
-        heads.into_iter().map(trail).collect()
     }
 
     fn pursue(&mut self, order: &mut Pending) -> Option<Answer> {

@@ -68,8 +68,9 @@ impl Shelf {
         &self.files
     }
 
-    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.trails.keys().copied()
+    /// With their bytes.
+    pub fn trails(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        self.trails.iter().map(|(node, it)| (*node, it.bytes))
     }
 
     pub fn set(&mut self, files: Files) {

@@ -89,15 +89,19 @@ impl Node {
         .remove(0)
     }
 
-    /// Returns the pieces that it sent.
-    fn step(&mut self, steward: &Self) -> io::Result<Vec<Piece>> {
-        let pieces = self.outbox.due(&Delivery {
+    fn due(&mut self, steward: &Self) -> io::Result<Vec<Piece>> {
+        self.outbox.due(&Delivery {
             steward: steward.id,
             format: self.format,
             is_present: &|_| true,
             piece_bytes: 30_000,
             most_bytes: 100_000,
-        })?;
+        })
+    }
+
+    /// Returns the pieces that it sent.
+    fn step(&mut self, steward: &Self) -> io::Result<Vec<Piece>> {
+        let pieces = self.due(steward)?;
         let is_old = |it: &Piece| Format::needed_by(it) <= self.format;
         assert!(pieces.iter().all(is_old));
         let (taken, sent) = (steward.take(self, &pieces)?, pieces.iter().map(Sent::of));
@@ -360,11 +364,42 @@ fn when_room_is_short_the_oldest_go_once_they_are_exported_or_a_week_old() {
         for is_there in [true, true, false] {
             if is_exported {
                 let now = SystemTime::now() + steward.later;
-                steward.outbox.handed.note_export(now);
+                steward.outbox.handed.begin_export(now).unwrap();
             }
             new.leave_to(&steward).unwrap();
             assert!(steward.has_all_of(&old) == is_there && steward.has_all_of(&new));
             steward.later += 6 * MINUTE;
         }
+    }
+}
+
+#[test]
+fn an_answer_for_pieces_behind_a_refused_one_is_no_progress() {
+    let [mut node, steward] = abreast();
+    node.record(100_000);
+    let pieces = node.due(&steward).unwrap();
+    for (pieces, is_further) in [(&pieces[1..], false), (&pieces[..1], true)] {
+        let (taken, sent) = (
+            steward.take(&node, pieces).unwrap(),
+            pieces.iter().map(Sent::of),
+        );
+        let noted = (node.outbox).note_taken(steward.id.0, sent.collect(), &taken, &[]);
+        assert_eq!(noted, is_further);
+    }
+}
+
+#[test]
+fn the_next_steward_gets_the_older_files_once_the_last_is_gone_or_stays_away() {
+    for is_gone in [true, false] {
+        let ([mut node, _], mut next) = (abreast(), Node::new(3));
+        // Room for the trail, and none to spare.
+        next.disk_bytes = 1 << 20;
+        assert_eq!(node.hand_to(&next).unwrap(), 0);
+        match is_gone {
+            true => node.outbox.keep_to(|it| *it == next.id.0),
+            false => node.outbox.review(next.id.0),
+        }
+        node.hand_to(&next).unwrap();
+        assert!(next.has_all_of(&node));
     }
 }

@@ -1,8 +1,9 @@
 //! `kedge audit`: checking and searching the key nodes' audit trails.
 
+mod cursor;
 mod export;
 mod fetching;
-mod forgotten;
+mod keyring;
 mod unused;
 
 use std::{
@@ -26,6 +27,7 @@ use serde_json::{Value, json};
 use super::{Operator, Registry};
 use crate::report::{Report, count, table, timestamp};
 use export::describe;
+use keyring::Keyring;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -138,13 +140,14 @@ impl Trails {
             .nodes()
             .into_iter()
             .chain(self.nodes.iter().copied());
-        let mut trails = registry.audit(named.collect())?;
+        let keyring = Keyring::new(&registry, status.view.format);
+        let mut trails = keyring.trails(named)?;
         trails.retain(|trail| self.nodes.is_empty() || self.nodes.contains(&trail.node));
         // Listed again, so that a running node's files are ahead of its head.
         let mut files = self.files()?;
         files.since_ms = since_ms;
-        for trail in &trails {
-            forgotten::reclaim_keys(&registry, trail, &mut files)?;
+        for trail in &mut trails {
+            trail.keys = keyring.unlock(trail.node, &mut files)?;
         }
         let mut kills = BTreeMap::new();
         let (mut chains, mut writes) = (Vec::new(), Writes::default());

@@ -408,9 +408,9 @@ impl Registry {
         }
     }
 
-    /// The keys and heads of these nodes' audit trails, and of every other that has a head.
-    pub fn audit(&self, nodes: Vec<NodeId>) -> Result<Vec<Trail>> {
-        let answer = self.call(None, Call::Audit(nodes))?;
+    /// The keys and heads of the audit trails that `call` asks for.
+    pub fn trails(&self, call: Call) -> Result<Vec<Trail>> {
+        let answer = self.settled(call)?;
         answer.trails().ok_or_else(|| unexpected(answer))
     }
 

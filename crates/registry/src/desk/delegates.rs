@@ -27,6 +27,8 @@ impl Registry {
                 is_issuer()
             }
             Call::Audit(_)
+            | Call::AuditHeads
+            | Call::AuditOf(..)
             | Call::OpenDeposit(_)
             | Call::Actions
             | Call::ActionsThrough(_)

@@ -105,3 +105,33 @@ fn a_key_has_one_deposit_and_needs_none_if_every_view_leads_to_it() {
     replace_root(&mut earlier);
     assert_eq!(deposit(&mut earlier), None);
 }
+
+#[test]
+fn a_reader_gets_heads_without_keys_and_only_the_past_keys_that_it_names() {
+    let mut world = World::serving(3);
+    let (reader, former) = (auditor(&mut world, 0), auditor(&mut world, 1));
+    world.must(Action::Custody(CustodyChange::Dismiss(former.public())));
+    replace_root(&mut world);
+    let head = kedge_core::audit::AuditHead {
+        chain: Default::default(),
+        batches: 1,
+        records: 1,
+        hash: Default::default(),
+    };
+    world.script([0], |it| it.audit = Some(head));
+    world.run(2000);
+    let (node, newest) = (world.nodes[0].id(), world.view().key_generation);
+    let mut wanted = keys(&mut world);
+    wanted.retain(|it| it.generation == newest);
+    assert!(newest > 0 && wanted.len() > 1);
+
+    let mut ask = |by, call| world.call_as(world.session(by), call).trails();
+    let heads = ask(&reader, Call::AuditHeads).unwrap().remove(0);
+    assert!(heads.heads == [head] && heads.keys.is_empty());
+    let one = Call::AuditOf(node, vec![newest, newest + 1]);
+    let trail = ask(&reader, one.clone()).unwrap().remove(0);
+    assert!(trail.heads == [head] && trail.keys == wanted);
+    let many = Call::AuditOf(node, vec![0; GENERATIONS_IN_A_CALL + 1]);
+    assert!(ask(&reader, many).is_none());
+    assert!(ask(&former, one).is_none() && ask(&former, Call::AuditHeads).is_none());
+}

@@ -123,11 +123,13 @@ impl Desk {
         let failed = |error| format!("it cannot read its trail: {error}");
         let one_by_one =
             |pieces: Unseen| Box::new(pieces.map(move |it| it.map_err(failed))) as Answer;
+        let copies = || self.handed.begin_export(SystemTime::now()).map_err(failed);
         match *errand {
             Errand::HandedTrails => {
-                self.handed.note_export(SystemTime::now());
-                Ok(Some(in_pieces(&self.handed.nodes().map_err(failed)?)))
+                let nodes = Vec::from_iter(copies()?.into_keys());
+                Ok(Some(in_pieces(&nodes)))
             }
+            Errand::HandedBytes => Ok(Some(in_pieces(&copies()?))),
             Errand::HandedTrail(node, ref seen) => {
                 let pieces = Unseen::of_copy(&self.handed, node, seen.clone());
                 Ok(Some(one_by_one(pieces.map_err(failed)?)))
@@ -136,8 +138,13 @@ impl Desk {
             Errand::SlowRequests => Ok(self.front.get().map(|it| in_pieces(&it.slow_requests()))),
             Errand::OldClients => Ok(self.front.get().map(|it| in_pieces(&it.old_clients()))),
             Errand::Audit(ref seen, since_ms) => {
-                let old = (self.past).before(since_ms, &self.audit, &self.gate.audit_keys());
-                let pieces = Unseen::new(&self.audit, seen.clone()).map_err(failed)?;
+                let keys = self.gate.audit_keys();
+                let old = (self.past).before(since_ms, &self.audit, &keys);
+                let mut pieces = Unseen::new(&self.audit, seen.clone()).map_err(failed)?;
+                // Otherwise its keys may be of a history that the registry has lost.
+                if self.gate.standing().refusal().is_none() {
+                    pieces = pieces.without_deposits_of(&keys);
+                }
                 Ok(Some(one_by_one(pieces.without(old.map_err(failed)?))))
             }
             Errand::Backup { height, ref base } => {
@@ -158,6 +165,7 @@ impl Desk {
             Errand::Backup { .. } => Duty::Backup,
             Errand::Audit(..)
             | Errand::HandedTrails
+            | Errand::HandedBytes
             | Errand::HandedTrail(..)
             | Errand::Usage
             | Errand::SlowRequests

@@ -37,6 +37,8 @@ pub enum Errand {
     HandedTrails,
     /// As `Audit`, for one of those.
     HandedTrail(NodeId, Seen),
+    /// From format 8: as `HandedTrails`, but a map to each copy's bytes.
+    HandedBytes,
 }
 
 #[derive(Serialize, Deserialize)]

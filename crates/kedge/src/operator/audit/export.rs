@@ -3,7 +3,7 @@
 //! The cursor is saved only after the lines that it covers are written, so none is ever skipped.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     fs::File,
     io::{self, BufWriter, StdoutLock, Write},
     ops::RangeInclusive,
@@ -13,25 +13,25 @@ use std::{
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
-use kedge_audit::{Chain, Entry, Event, Folder, Problem, Seen, Writes};
+use kedge_audit::{Chain, Entry, Event, Folder, Problem};
 use kedge_core::{
-    audit::{AuditHead, Verb},
+    audit::{AuditHead, AuditKey, Verb},
     branches::Branches,
     error::Code,
     format::Format,
-    ids::{ClusterId, Hash, NodeId, Nonce},
+    ids::{NodeId, Nonce},
 };
 use kedge_registry::admin::{Member, Members, Trail};
 use kedge_server::files;
 use rustix::{fs::FileType, io::Errno};
-use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{
-    fetching::{Fetched, Fetcher},
-    forgotten,
+    cursor::{Cursor, Place},
+    fetching::{Fetched, Fetcher, has_slot},
+    keyring::Keyring,
 };
 use crate::{
     exit,
@@ -44,10 +44,14 @@ const DISK_PATIENCE: Duration = Duration::from_secs(10);
 const DISK_PAUSE: Duration = Duration::from_millis(500);
 /// From when a node hears that its steward lacks a write's record until its own disk has that.
 const RECORDED_WITHIN: Duration = Duration::from_secs(2);
+/// After its removal, a node has made its last record and handed that over.
+const HANDED_WITHIN_MS: u64 = 60_000;
+/// A cursor can have megabytes.
+const SAVE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct Export {
-    /// Leave out what is older: a time such as 2027-01-05T00:00:00Z, or an age such as 24h. With a cursor, only in its first run
+    /// Leave out what is older: a time such as 2027-01-05T00:00:00Z, or an age such as 24h. A cursor keeps that of its first run
     #[arg(long, value_name = "TIME", value_parser = parse_since)]
     since: Option<u64>,
     /// Go on from where the last run with this file stopped, and note the new place in it
@@ -55,84 +59,31 @@ pub struct Export {
     cursor: Option<PathBuf>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Cursor {
-    cluster: ClusterId,
-    /// The number of the last admin action, and its hash.
-    actions: u64,
-    action: Hash,
-    trails: BTreeMap<NodeId, Place>,
-    /// The last record of each chain whose loss has been reported.
-    cut: BTreeMap<Nonce, u64>,
-    /// After how many batches a chain ends in damage that has been reported. Its node sends that at each run.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    torn: BTreeMap<Nonce, u64>,
-    /// Every node has a copy of each write's record, and only the first is shown.
-    writes: Writes,
-    /// Writes that were shown before any copy was seen.
-    ahead: BTreeSet<u64>,
-    /// The last version whose lack of a record has been reported.
-    unrecorded: u64,
-    /// The history that those versions are of.
-    #[serde(default, skip_serializing_if = "Branches::is_empty")]
-    branches: Branches,
-}
-
-/// Earlier releases refuse a new field of the cursor, and pass over one here.
-#[derive(Default, Serialize, Deserialize)]
-struct Place {
-    #[serde(flatten)]
-    seen: Seen,
-    /// Whether its node gave no trail at the last run.
-    #[serde(default = "may_have_been_silent")]
-    was_silent: bool,
-    /// The chains that have been read, but not to their close.
-    #[serde(default)]
-    open: BTreeSet<Nonce>,
-    /// When the last of its times in the cluster that was shown began, and 1 if its end was shown too.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    tenure: Option<(u64, u8)>,
-    /// The end of its trail, once that has been read from the copies.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    ended_ms: Option<u64>,
-}
-
-impl Place {
-    /// The registry's head is one batch ahead, with no record more, if the node closed that chain. The first batch may be empty too.
-    fn left_open(&self, trail: &Trail) -> BTreeSet<Nonce> {
-        let mut open = self.open.clone();
-        for head in &trail.heads {
-            let read = self.seen.chains.get(&head.chain);
-            if read.is_some_and(|it| it.records == head.records && it.batches.max(1) < head.batches)
-            {
-                open.remove(&head.chain);
-            }
-        }
-        open
-    }
-}
-
-/// A run of an earlier release forgets that.
-fn may_have_been_silent() -> bool {
-    true
-}
-
 struct Run {
     cursor: Cursor,
+    /// For the trail in hand.
     since_ms: u64,
+    /// When the cursor is due, if lines have been written since it was saved.
+    save_at: Option<Instant>,
     out: BufWriter<StdoutLock<'static>>,
     gaps: BTreeSet<String>,
     has_kills: bool,
+}
+
+struct Files {
+    folder: Folder,
+    keys: Vec<AuditKey>,
 }
 
 impl Export {
     pub fn run(self, operator: &Operator) -> Result<Report> {
         let cluster = operator.trust().cluster();
         let cursor = Cursor::load(self.cursor.as_deref(), cluster)?;
+        let first_since = cursor.as_ref().map_or(self.since, Cursor::since_ms);
         let mut run = Run {
             // Whatever came after the cursor's place is due, however long the pause was.
             since_ms: self.since.filter(|_| cursor.is_none()).unwrap_or(0),
+            save_at: None,
             cursor: cursor.unwrap_or_else(|| Cursor {
                 cluster,
                 ..Cursor::default()
@@ -152,27 +103,35 @@ impl Export {
         // The heads come first, so that a running node's files will soon be ahead of them.
         let awaited = run.cursor.trails.iter().filter(|it| it.1.was_silent);
         let nodes = (members.nodes.iter().map(|it| it.node)).chain(awaited.map(|it| *it.0));
-        let mut trails = registry.audit(nodes.chain(members.absent.iter().copied()).collect())?;
+        let keyring = Keyring::new(&registry, members.format);
+        let mut trails = keyring.trails(nodes.chain(members.absent.iter().copied()))?;
         // Asked again, or a node that has joined meanwhile would seem to have left.
         let (branches, members) = (members.branches, registry.members()?);
+        let mut remembered = BTreeSet::new();
         if members.format >= Format::V7 {
-            run.tenures(&registry)?;
+            remembered = run.tenures(&registry)?;
         }
-        let mut fetcher = Fetcher::new(operator, &registry, &members);
+        let mut fetcher = Fetcher::new(operator, &registry, &keyring, &members);
         trails.extend(fetcher.trails_besides(&trails)?);
         let written_by = Instant::now() + DISK_PATIENCE;
+        let since_ms = std::mem::replace(&mut run.since_ms, first_since.unwrap_or(0));
+        run.forgotten_trails(&registry, &members, &trails)?;
         for trail in &trails {
+            let place = run.cursor.trails.entry(trail.node).or_default();
+            place.since_ms = first_since.map(|it| it.min(members.time_ms));
+            // † Or one trail would reach further back than the others, and `unused` take that for all.
+            run.since_ms = first_since.filter(|_| !place.was_read).unwrap_or(0);
             if trail.ended_ms.is_some_and(|it| it < run.since_ms) {
                 (run.cursor.cut).extend(trail.heads.iter().map(|it| (it.chain, it.records)));
             }
             let member = members.nodes.iter().find(|it| it.node == trail.node);
             let why = match member {
-                Some(it) => run.of_member((&registry, &mut fetcher), it, trail, written_by)?,
+                Some(it) => run.of_member(&fetcher, it, trail, written_by)?,
                 None => None,
             };
             let why = match member.is_some() && why.is_none() {
                 true => None,
-                false => run.of_absent((&registry, &mut fetcher), trail, &members, why)?,
+                false => run.of_absent(&fetcher, trail, &members, why)?,
             };
             if let Some(why) = &why {
                 eprintln!(
@@ -184,12 +143,20 @@ impl Export {
             }
             run.note_silence(trail.node, why.as_deref(), &members)?;
             if member.is_none() && why.is_none() {
-                run.note_departure(trail, &members)?;
+                run.note_departure(&fetcher, trail, &members)?;
             }
-            run.save(self.cursor.as_deref())?;
+            if run.save_at.is_some_and(|it| it <= Instant::now()) {
+                run.save(self.cursor.as_deref())?;
+            }
+        }
+        if silent.is_empty() && fetcher.has_heard_all() {
+            remembered.extend(trails.iter().map(|it| it.node));
+            remembered.extend(members.lineup.iter().flat_map(|it| &it.banned));
+            run.cursor.keep_to(&remembered);
         }
         if silent.is_empty() {
-            run.unrecorded_writes((&registry, &mut fetcher), &members, &trails)?;
+            run.since_ms = since_ms;
+            run.unrecorded_writes(&fetcher, &members, &trails)?;
         }
         // The registry may have started cold meanwhile, and the last versions be of its new branch.
         if let Ok(now) = registry.members()
@@ -217,23 +184,21 @@ impl Export {
 
 /// To be read as far as the heads with which the export began.
 fn files_of(
-    registry: &Registry,
+    keyring: &Keyring<'_>,
     trail: &Trail,
     fetched: &Fetched,
     since_ms: u64,
-) -> Result<Folder> {
-    let mut files = Folder::default();
-    files.since_ms = since_ms;
-    (fetched.folders.iter()).try_for_each(|it| files.add(it.path()))?;
-    forgotten::reclaim_keys(registry, trail, &mut files)?;
+) -> Result<Files> {
+    let mut folder = Folder::default();
+    folder.since_ms = since_ms;
+    (fetched.folders.iter()).try_for_each(|it| folder.add(it.path()))?;
+    let keys = keyring.unlock(trail.node, &mut folder)?;
     if !fetched.kept.is_empty() {
         // A chain that has begun since had no records then.
-        let now = registry.audit(Vec::new())?;
-        let own = now.iter().filter(|it| it.node == trail.node);
-        (own.flat_map(|it| &it.heads)).for_each(|head| files.limit(head.chain, 0));
-        (trail.heads.iter()).for_each(|head| files.limit(head.chain, head.records));
+        (keyring.trail(trail.node)?.heads.iter()).for_each(|head| folder.limit(head.chain, 0));
+        (trail.heads.iter()).for_each(|head| folder.limit(head.chain, head.records));
     }
-    Ok(files)
+    Ok(Files { folder, keys })
 }
 
 /// Whether standard output is a file that a full disk or a kill has left in mid-line.
@@ -273,7 +238,7 @@ impl Run {
     /// Returns why it gave no trail, if so.
     fn of_member(
         &mut self,
-        (registry, fetcher): (&Registry, &mut Fetcher<'_>),
+        fetcher: &Fetcher<'_>,
         member: &Member,
         trail: &Trail,
         written_by: Instant,
@@ -291,17 +256,18 @@ impl Run {
                 Ok(fetched) => fetched,
                 Err(why) => return Ok(Some(why)),
             };
-            let mut files = files_of(registry, trail, &fetched, self.since_ms)?;
+            let mut files = files_of(fetcher.keyring, trail, &fetched, self.since_ms)?;
             // It may have left, and returned with an empty disk.
             if fetcher.has_copies(trail.node) && self.lacks_an_end(trail, &files)? {
                 let copies = fetcher.copies(trail.node, &seen)?;
                 fetched.folders.extend(copies.folders);
                 fetched.kept.extend(copies.kept);
-                files = files_of(registry, trail, &fetched, self.since_ms)?;
+                files = files_of(fetcher.keyring, trail, &fetched, self.since_ms)?;
             }
             let place = self.cursor.trails.entry(trail.node).or_default();
             place.seen.kept.clone_from(&fetched.kept);
             if self.trail(trail, &files, may_wait)? {
+                self.cursor.trails.entry(trail.node).or_default().was_read = true;
                 return Ok(None);
             }
             thread::sleep(DISK_PAUSE);
@@ -311,21 +277,30 @@ impl Run {
     /// Reads what its stewards have. Returns why more may yet come, if so. `failure` is a member's own.
     fn of_absent(
         &mut self,
-        (registry, fetcher): (&Registry, &mut Fetcher<'_>),
+        fetcher: &Fetcher<'_>,
         trail @ Trail { node, .. }: &Trail,
         members: &Members,
         failure: Option<String>,
     ) -> Result<Option<String>> {
         let place = self.cursor.trails.entry(*node).or_default();
         let (was_silent, read_end) = (place.was_silent, place.ended_ms);
+        let copied = fetcher.copied_bytes(*node);
+        let is_measured = !place.copied.is_empty();
+        // † A node that was removed while it ran goes on handing over.
+        let has_changed =
+            is_measured && copied.iter().any(|it| place.copied.get(it.0) != Some(it.1));
         let has_more = was_silent || self.has_unread(trail);
         // † A node can leave before the registry has heard of its last records.
-        let is_new_end =
-            (trail.ended_ms).is_none_or(|it| it >= self.since_ms && Some(it) != read_end);
-        let fetched = match has_more || is_new_end {
+        let is_new_end = (trail.ended_ms).map_or(!is_measured, |it| {
+            it >= self.since_ms && Some(it) != read_end
+        });
+        let is_due = is_new_end || has_changed || (has_more && !is_measured);
+        let mut fetched = match is_due {
             true => fetcher.copies(*node, &self.cursor.trails[node].seen)?,
             false => Fetched::default(),
         };
+        let has_failed = fetched.may_be_partial;
+        fetched.may_be_partial |= (has_more || is_new_end) && fetcher.may_miss_copies(*node);
         let absent = members
             .absent
             .contains(node)
@@ -339,17 +314,26 @@ impl Run {
             .then_some("it has left, and a node that may keep its trail does not answer");
         let without = dropped.filter(|_| has_more).or(unheard);
         let may_wait = with_a_slot.is_some() || without.is_some();
-        let files = files_of(registry, trail, &fetched, self.since_ms)?;
-        let is_read =
-            !may_wait || (!fetched.folders.is_empty() && !self.has_hole(trail, &files)?);
+        let files = files_of(fetcher.keyring, trail, &fetched, self.since_ms)?;
+        let is_read = !may_wait
+            || (is_measured && !is_due)
+            || (!fetched.folders.is_empty() && !self.has_hole(trail, &files)?);
         if is_read {
-            let seen = &mut self.cursor.trails.entry(*node).or_default().seen;
-            seen.kept.extend(&fetched.kept);
+            let place = self.cursor.trails.entry(*node).or_default();
+            place.seen.kept.extend(&fetched.kept);
+            // What is left of a kept file is for the next run.
+            let is_whole = fetched.kept.is_empty() || !may_wait;
+            place
+                .copied
+                .extend(copied.into_iter().filter(|_| is_whole && !has_failed));
             self.trail(trail, &files, may_wait)?;
         }
         let is_over = is_read && !fetched.may_be_partial && !self.has_unread(trail);
         let why = with_a_slot.or(without.filter(|_| !is_over).map(String::from));
-        if why.is_none() {
+        // Before format 8 no steward says that its copy has grown.
+        let may_grow = members.format == Format::V7
+            && (trail.ended_ms).is_some_and(|it| members.time_ms < it + HANDED_WITHIN_MS);
+        if why.is_none() && !may_grow {
             self.cursor.trails.entry(*node).or_default().ended_ms = trail.ended_ms;
         }
         Ok(why)
@@ -367,14 +351,14 @@ impl Run {
     }
 
     /// Whether reading these files would pass over records that other files may have.
-    fn has_hole(&self, trail: &Trail, files: &Folder) -> Result<bool> {
+    fn has_hole(&self, trail: &Trail, files: &Files) -> Result<bool> {
         let chains = self.preview(trail, files)?;
         let mut problems = chains.iter().flat_map(|it| &it.problems);
         Ok(problems.any(|it| matches!(it, Problem::Missing { .. } | Problem::Damaged { .. })))
     }
 
     /// Whether these files end before a head, or leave an earlier boot open: the registry may not have heard its end.
-    fn lacks_an_end(&self, trail: &Trail, files: &Folder) -> Result<bool> {
+    fn lacks_an_end(&self, trail: &Trail, files: &Files) -> Result<bool> {
         let open = &self.cursor.trails[&trail.node].open;
         let latest = trail.heads.last().map(|it| it.chain);
         let is_cut = |it: &Problem| matches!(it, Problem::Cut { .. } | Problem::Short { .. });
@@ -385,14 +369,18 @@ impl Run {
     }
 
     /// What reading these files would find, with no line shown.
-    fn preview(&self, trail: &Trail, files: &Folder) -> io::Result<Vec<Chain>> {
+    fn preview(&self, trail: &Trail, files: &Files) -> io::Result<Vec<Chain>> {
         let from = self.cursor.trails[&trail.node].seen.chains.values();
-        files.read_after(from.copied(), trail.node, &trail.keys, &trail.heads, |_| {})
+        files
+            .folder
+            .read_after(from.copied(), trail.node, &files.keys, &trail.heads, |_| {})
     }
 
-    /// When each machine got the master secret, and lost its right to that.
-    fn tenures(&mut self, registry: &Registry) -> Result<()> {
+    /// When each machine got the master secret, and lost its right to that. Returns those machines.
+    fn tenures(&mut self, registry: &Registry) -> Result<BTreeSet<NodeId>> {
+        let mut nodes = BTreeSet::new();
         for it in registry.tenures()?.list {
+            nodes.insert(it.node);
             let began = (
                 it.from_ms,
                 "node_joined",
@@ -413,6 +401,42 @@ impl Run {
                 }
             }
         }
+        Ok(nodes)
+    }
+
+    /// Those of revoked nodes, whose revocations a recovery has kept although the registry had lost them.
+    fn forgotten_trails(
+        &mut self,
+        registry: &Registry,
+        members: &Members,
+        trails: &[Trail],
+    ) -> Result<()> {
+        let last = members.branches.0.iter().rfind(|it| it.is_recovery());
+        let Some(recovered_ms) = last.map(|it| it.began_ms) else {
+            return Ok(());
+        };
+        let known = BTreeSet::from_iter(trails.iter().map(|it| it.node));
+        let is_settled =
+            |node| (self.cursor.trails.get(node)).is_some_and(|it| it.ended_ms.is_some());
+        let revoked = members.lineup.iter().flat_map(|it| &it.banned);
+        let mut unknown =
+            Vec::from_iter(revoked.filter(|it| !known.contains(it) && !is_settled(*it)));
+        unknown.retain(|it| !members.roots.former_replicas.contains(it));
+        if unknown.is_empty() {
+            return Ok(());
+        }
+        let log = admins::actions_from(registry, 1)?;
+        for node in unknown {
+            self.cursor.trails.entry(*node).or_default().ended_ms = Some(recovered_ms);
+            // † Only a registry that has seen the revocation knows that there was no trail.
+            let is_seen = log
+                .iter()
+                .any(|it| it.description.contains(&node.to_string()));
+            if !is_seen && recovered_ms >= self.since_ms {
+                let why = "it is revoked, and since a recovery the registry knows nothing of its trail; read its files with `kedge audit find`";
+                self.gap(json!({"node": node, "detail": why}))?;
+            }
+        }
         Ok(())
     }
 
@@ -428,10 +452,23 @@ impl Run {
         self.line(&json!({"time": timestamp(members.time_ms), "event": event, "node": node, "detail": why}))
     }
 
-    fn note_departure(&mut self, trail: &Trail, members: &Members) -> Result<()> {
+    fn note_departure(
+        &mut self,
+        fetcher: &Fetcher<'_>,
+        trail: &Trail,
+        members: &Members,
+    ) -> Result<()> {
         let place = self.cursor.trails.entry(trail.node).or_default();
-        let open = place.left_open(trail);
+        let mut open = place.left_open(trail);
         place.open.clear();
+        let is_new = |chain: &Nonce| trail.heads.iter().all(|it| it.chain != *chain);
+        // † It may have returned since the export began, and still be adding to that chain.
+        if open.iter().any(is_new)
+            && (has_slot(&fetcher.registry.members()?, trail.node)
+                || fetcher.keyring.trail(trail.node)?.ended_ms != trail.ended_ms)
+        {
+            place.open.extend(open.extract_if(.., is_new));
+        }
         let time_ms = trail.ended_ms.unwrap_or(members.time_ms);
         (open.into_iter()).try_for_each(|chain| self.unclosed(trail.node, chain, time_ms))
     }
@@ -478,15 +515,13 @@ impl Run {
     /// False if it `may_wait` for a chain's end, which the node's disk does not have yet.
     fn trail(
         &mut self,
-        Trail {
-            node, keys, heads, ..
-        }: &Trail,
-        files: &Folder,
+        Trail { node, heads, .. }: &Trail,
+        Files { folder, keys }: &Files,
         may_wait: bool,
     ) -> Result<bool> {
         let (mut is_settled, mut written) = (true, Ok(()));
         let from = self.cursor.trails[node].seen.chains.clone();
-        let chains = files.read_after(from.into_values(), *node, keys, heads, |entry| {
+        let chains = folder.read_after(from.into_values(), *node, keys, heads, |entry| {
             let (is_new, record) = (self.is_new(&entry), &entry.record);
             if (is_new || !record.request_id.is_empty())
                 && record.time_ms >= self.since_ms
@@ -572,7 +607,7 @@ impl Run {
 
     fn unrecorded_writes(
         &mut self,
-        (registry, fetcher): (&Registry, &mut Fetcher<'_>),
+        fetcher: &Fetcher<'_>,
         members: &Members,
         trails: &[Trail],
     ) -> Result<()> {
@@ -586,7 +621,7 @@ impl Run {
         for trail in trails {
             if let Some(member) = members.nodes.iter().find(|it| it.node == trail.node) {
                 let now = Instant::now();
-                if (self.of_member((registry, fetcher), member, trail, now)?).is_some() {
+                if (self.of_member(fetcher, member, trail, now)?).is_some() {
                     return Ok(());
                 }
             }
@@ -609,6 +644,7 @@ impl Run {
     }
 
     fn line(&mut self, line: &Value) -> Result<()> {
+        (self.save_at).get_or_insert_with(|| Instant::now() + SAVE_EVERY);
         writeln!(self.out, "{line}").context("cannot write to standard output")
     }
 
@@ -616,6 +652,7 @@ impl Run {
         self.out
             .flush()
             .context("cannot write to standard output")?;
+        self.save_at = None;
         let Some(path) = path else { return Ok(()) };
         match rustix::fs::fsync(self.out.get_ref()) {
             // A pipe or a terminal has nothing to sync.
@@ -623,23 +660,6 @@ impl Run {
             synced => synced.context("cannot save standard output, so the cursor stays")?,
         }
         files::write_private(path, &serde_json::to_vec(&self.cursor)?)
-    }
-}
-
-impl Cursor {
-    fn load(path: Option<&Path>, cluster: ClusterId) -> Result<Option<Self>> {
-        let Some(path) = path.filter(|it| !matches!(it.try_exists(), Ok(false))) else {
-            return Ok(None);
-        };
-        let read = || anyhow::Ok(serde_json::from_slice::<Self>(&std::fs::read(path)?)?);
-        let cursor =
-            read().with_context(|| format!("cannot use {} as the cursor", path.display()))?;
-        ensure!(
-            cursor.cluster == cluster,
-            "the cursor {} is another cluster's; choose a new path",
-            path.display()
-        );
-        Ok(Some(cursor))
     }
 }
 

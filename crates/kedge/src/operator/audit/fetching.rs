@@ -13,23 +13,24 @@ use kedge_registry::admin::{Member, Members, Trail};
 use kedge_server::errand::Errand;
 use tempfile::TempDir;
 
+use super::keyring::Keyring;
 use crate::operator::{Operator, Registry};
 
 /// What a file takes at the least.
 const BLOCK_BYTES: u64 = 4 << 10;
-/// A steward's host can name any number.
-const NODES_IN_A_CALL: usize = 1024;
 
 pub struct Fetcher<'a> {
     operator: &'a Operator,
-    registry: &'a Registry,
+    pub registry: &'a Registry,
+    pub keyring: &'a Keyring<'a>,
     members: &'a Members,
     /// They are asked once.
     stewards: Option<Stewards<'a>>,
 }
 
 struct Stewards<'a> {
-    by_trail: BTreeMap<NodeId, Vec<&'a Member>>,
+    /// From format 8, with the bytes of each one's copy.
+    by_trail: BTreeMap<NodeId, Vec<(&'a Member, Option<u64>)>>,
     silent: BTreeSet<NodeId>,
 }
 
@@ -38,15 +39,21 @@ pub struct Fetched {
     pub folders: Vec<TempDir>,
     /// For [`Seen::kept`].
     pub kept: BTreeSet<Nonce>,
-    /// Whether a node that did not answer may have more.
+    /// Whether a steward has failed to send its copy.
     pub may_be_partial: bool,
 }
 
 impl<'a> Fetcher<'a> {
-    pub fn new(operator: &'a Operator, registry: &'a Registry, members: &'a Members) -> Self {
+    pub fn new(
+        operator: &'a Operator,
+        registry: &'a Registry,
+        keyring: &'a Keyring<'a>,
+        members: &'a Members,
+    ) -> Self {
         Self {
             operator,
             registry,
+            keyring,
             members,
             stewards: None,
         }
@@ -75,15 +82,13 @@ impl<'a> Fetcher<'a> {
         let stewards = self.stewards.insert(self.ask_who_keeps()?);
         let known = BTreeSet::from_iter(known.iter().map(|it| it.node));
         let kept = stewards.by_trail.keys().copied();
-        let mut trails = Vec::new();
-        for nodes in Vec::from_iter(kept.filter(|it| !known.contains(it))).chunks(NODES_IN_A_CALL) {
-            // A node that has joined meanwhile has a head or a slot, and is for the next run.
-            let (all, now) = (self.registry.audit(nodes.into())?, self.registry.members()?);
-            let has_slot =
-                |id| now.absent.contains(&id) || now.nodes.iter().any(|it| it.node == id);
-            let is_forgotten = |it: &Trail| it.heads.is_empty() && !has_slot(it.node);
-            trails.extend(all.into_iter().filter(is_forgotten));
+        let unknown = BTreeSet::from_iter(kept.filter(|it| !known.contains(it)));
+        if unknown.is_empty() {
+            return Ok(Vec::new());
         }
+        // A node that has joined meanwhile has a head or a slot, and is for the next run.
+        let (mut trails, now) = (self.keyring.trails(unknown)?, self.registry.members()?);
+        trails.retain(|it| it.heads.is_empty() && !has_slot(&now, it.node));
         Ok(trails)
     }
 
@@ -92,35 +97,60 @@ impl<'a> Fetcher<'a> {
         (self.stewards.as_ref()).is_some_and(|it| it.by_trail.contains_key(&node))
     }
 
+    /// By the same word: how many bytes of it each steward has. Empty before format 8.
+    pub fn copied_bytes(&self, node: NodeId) -> BTreeMap<NodeId, u64> {
+        let copies = (self.stewards.iter()).flat_map(|it| it.by_trail.get(&node));
+        let copies = copies.flatten().filter_map(|it| Some((it.0.node, it.1?)));
+        copies.collect()
+    }
+
+    pub fn has_heard_all(&self) -> bool {
+        self.stewards.iter().all(|it| it.silent.is_empty())
+    }
+
+    /// Whether a node that did not answer may have more of this one's trail.
+    pub fn may_miss_copies(&self, node: NodeId) -> bool {
+        (self.stewards.iter()).any(|it| it.silent.iter().any(|it| *it != node))
+    }
+
     /// What the other nodes keep of this one's trail.
-    pub fn copies(&mut self, node: NodeId, seen: &Seen) -> Result<Fetched> {
+    pub fn copies(&self, node: NodeId, seen: &Seen) -> Result<Fetched> {
         let mut fetched = Fetched::default();
-        if self.members.format < Format::V7 {
-            return Ok(fetched);
-        }
-        let stewards = match self.stewards.take() {
-            Some(stewards) => stewards,
-            None => self.ask_who_keeps()?,
-        };
-        fetched.may_be_partial = stewards.silent.iter().any(|it| *it != node);
-        for steward in stewards.by_trail.get(&node).into_iter().flatten() {
+        let stewards = (self.stewards.iter()).flat_map(|it| it.by_trail.get(&node));
+        for (steward, _) in stewards.flatten() {
             let errand = Errand::HandedTrail(node, seen.for_request());
             let outcome = self.fetch(steward, errand, HANDED_BYTES, &mut fetched)?;
             fetched.may_be_partial |= outcome.is_err();
         }
-        self.stewards = Some(stewards);
         Ok(fetched)
     }
 
     fn ask_who_keeps(&self) -> Result<Stewards<'a>> {
         let (mut by_trail, mut silent) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-        let errand = Errand::HandedTrails;
+        let has_bytes = self.members.format >= Format::V8;
+        let errand = match has_bytes {
+            true => Errand::HandedBytes,
+            false => Errand::HandedTrails,
+        };
+        let decode = |answer: Vec<u8>| {
+            anyhow::Ok(match has_bytes {
+                true => Vec::from_iter(
+                    wire::decode::<BTreeMap<NodeId, u64>>(&answer)?
+                        .into_iter()
+                        .map(|it| (it.0, Some(it.1))),
+                ),
+                false => Vec::from_iter(
+                    wire::decode::<BTreeSet<NodeId>>(&answer)?
+                        .into_iter()
+                        .map(|it| (it, None)),
+                ),
+            })
+        };
         let answers = (self.registry).short_errands(self.operator, self.members, &errand)?;
         for (member, (node, answer)) in self.members.nodes.iter().zip(answers) {
-            match answer.and_then(|it| Ok(wire::decode::<BTreeSet<NodeId>>(&it)?)) {
-                Ok(all) => {
-                    (all.into_iter()).for_each(|it| by_trail.entry(it).or_default().push(member))
-                }
+            match answer.and_then(decode) {
+                Ok(all) => (all.into_iter())
+                    .for_each(|it| by_trail.entry(it.0).or_default().push((member, it.1))),
                 Err(_) => _ = silent.insert(node),
             }
         }
@@ -157,4 +187,8 @@ impl<'a> Fetcher<'a> {
         }
         Ok(outcome)
     }
+}
+
+pub fn has_slot(members: &Members, node: NodeId) -> bool {
+    members.absent.contains(&node) || members.nodes.iter().any(|it| it.node == node)
 }
