@@ -9,6 +9,7 @@ A steward took one offer at a time, with up to four syncs each, also those that 
 
 ## Fix
 A steward takes all waiting offers together. It syncs each file once, 32 at a time, and its folder at most once. A sender uses every answer, however late, and waits three times as long as that steward has lately needed, from 2 to 8 s. It has from 256 KiB to 8 MiB on its way, and halves that when answers slow down. The unit allows a stop ten minutes.
+At first silence doubled that wait too. A tester then showed that a node went back to a hung steward every 30 s, and handed nothing over for 8 s. Now it goes back only once that one has answered an empty offer, and at a stop it waits 3 s at most.
 
 ## Options
 | | Verdict |

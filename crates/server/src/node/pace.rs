@@ -5,7 +5,6 @@ use std::time::Duration;
 const LEAST_BYTES: u64 = 256 << 10;
 const MOST_BYTES: u64 = 8 << 20;
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
-/// Less than a stop waits, so that another steward is tried.
 const MOST_PATIENCE: Duration = Duration::from_secs(8);
 /// What all senders' bytes together may add to a steward's time for an answer.
 const QUEUE: Duration = Duration::from_millis(500);
@@ -48,11 +47,6 @@ impl Pace {
         }
     }
 
-    pub fn note_silence(&mut self) {
-        self.patience = MOST_PATIENCE.min(2 * self.patience);
-        self.slow_down();
-    }
-
     pub fn slow_down(&mut self) {
         self.bytes = LEAST_BYTES.max(self.bytes / 2);
         // Its disk or the way there may have changed for good.
@@ -76,10 +70,8 @@ mod tests {
     }
 
     #[test]
-    fn after_a_late_answer_or_none_it_waits_longer_until_answers_are_quick_again() {
+    fn after_a_late_answer_it_waits_longer_until_answers_are_quick_again() {
         let (mut pace, late) = (Pace::default(), Duration::from_millis(2500));
-        pace.note_silence();
-        assert_eq!(pace.patience, 2 * LEAST_PATIENCE);
         pace.note_answer(late);
         assert_eq!(pace.patience, 3 * late);
         (0..30).for_each(|_| pace.note_answer(Duration::ZERO));

@@ -31,8 +31,10 @@ const OFFER_BYTES: u64 = 1 << 20;
 /// A node takes only small messages from a process without a slot.
 const STRANGERS_OFFER_BYTES: u64 = 64 << 10;
 const OFFER_PIECES: usize = 16;
-/// A steward that has failed comes last for this long.
+/// A steward that has failed comes last for this long, and until it has answered.
 const DOUBTED_FOR: Duration = Duration::from_secs(30);
+/// At a stop, so that several stewards are tried in the time that it waits.
+const LAST_ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// If all the others have failed too.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Longer, so that one which only stands in is sent no older file.
@@ -74,6 +76,8 @@ pub(super) struct Sender {
 struct Known {
     is_passing: bool,
     failed_at: Option<Instant>,
+    /// When it was last asked, if it has not answered since it failed.
+    unheard_since: Option<Instant>,
     is_out: bool,
     pace: Pace,
 }
@@ -201,6 +205,7 @@ impl Sender {
         self.stewards.retain(|it, _| view.seat_of(it).is_some());
         self.outbox.keep_to(|it| view.seat_of(it).is_some());
         self.outbox.note_thinned(self.tie.take_thinned());
+        self.call_the_unheard(&view);
         let choice = self.choose(&view);
         // Where all may go, the likeliest stewards record every write at once.
         let is_spare = (view.seat_of_node(&self.gate.node)).is_none_or(|it| is_spare(&view, it));
@@ -275,7 +280,8 @@ impl Sender {
             let known = self.stewards.get(&process.id).copied().unwrap_or_default();
             let is_passing = known.is_passing || slot.issuer.is_some();
             let rank = (
-                known.failed_at.filter(|it| it.elapsed() < DOUBTED_FOR),
+                (known.failed_at)
+                    .filter(|it| it.elapsed() < DOUBTED_FOR || known.unheard_since.is_some()),
                 (is_passing, is_passing && is_spare(view, seat)),
                 slot.region != self.region,
                 Hash::of("kedge steward", &(me, slot.node)),
@@ -302,26 +308,16 @@ impl Sender {
         let (id, began, first_id) = (to.process.id, Instant::now(), self.last_id + 1);
         let bytes = pieces.iter().map(|it| Sent::of(it).weight()).sum();
         for pieces in in_offers(pieces, self.offer_bytes()) {
-            self.last_id += 1;
-            let sent = pieces.iter().map(Sent::of).collect();
-            self.unanswered.insert(self.last_id, (id, began, sent));
-            let offer = Handover::Pieces {
-                id: self.last_id,
-                insists: to.is_passing,
-                pieces,
-            };
-            let offer = enveloped(view, offer);
-            (self.network).send(id, &to.process.peer_address, Lane::Bulk, offer);
-        }
-        while self.unanswered.len() > REMEMBERED_OFFERS {
-            self.unanswered.pop_first();
+            self.send(view, &to.process, to.is_passing, pieces);
         }
         let (mut heard, mut is_taken) = (began, true);
         while self.unanswered.contains_key(&self.last_id) {
             let known = self.stewards.entry(id).or_default();
-            if heard.elapsed() > known.pace.patience {
-                known.pace.note_silence();
+            let most = closing.map_or(LAST_ANSWER_WITHIN, |_| Duration::MAX);
+            if heard.elapsed() > known.pace.patience.min(most) {
+                known.pace.slow_down();
                 known.failed_at = Some(Instant::now());
+                known.unheard_since = known.failed_at;
                 return Step::Failed;
             }
             // The last hand-over has no use for this answer.
@@ -346,8 +342,36 @@ impl Sender {
         }
     }
 
+    fn send(&mut self, view: &View, to: &Incarnation, insists: bool, pieces: Vec<Piece>) {
+        self.last_id += 1;
+        let sent = pieces.iter().map(Sent::of).collect();
+        (self.unanswered).insert(self.last_id, (to.id, Instant::now(), sent));
+        if self.unanswered.len() > REMEMBERED_OFFERS {
+            self.unanswered.pop_first();
+        }
+        let offer = Handover::Pieces {
+            id: self.last_id,
+            insists,
+            pieces,
+        };
+        (self.network).send(to.id, &to.peer_address, Lane::Bulk, enveloped(view, offer));
+    }
+
+    /// Asks those that have not answered whether they are back, and waits for none.
+    fn call_the_unheard(&mut self, view: &View) {
+        for process in view.slots.values().flat_map(|it| &it.incarnation) {
+            let since =
+                (self.stewards.get_mut(&process.id)).and_then(|it| it.unheard_since.as_mut());
+            if let Some(since) = since.filter(|it| it.elapsed() > DOUBTED_FOR) {
+                *since = Instant::now();
+                self.send(view, process, false, Vec::new());
+            }
+        }
+    }
+
     /// Returns whether the steward has taken that offer.
     fn hear(&mut self, answer: Answer) -> bool {
+        (self.stewards.entry(answer.from)).and_modify(|it| it.unheard_since = None);
         let is_its = (self.unanswered.get(&answer.id)).is_some_and(|it| it.0 == answer.from);
         let Some((_, sent_at, sent)) = is_its.then(|| self.unanswered.remove(&answer.id)).flatten()
         else {
