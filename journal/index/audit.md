@@ -13,10 +13,14 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | Entry | Release | Status |
 |---|---|---|
 | [Stewards fell behind, and stayed behind](../bugs/stewards-fell-behind.md) | 0.8.0 | current |
+| [One trail reached further back, and `audit unused` believed it](../bugs/one-trail-reached-further-back.md) | 0.8.0 | current |
 | [One forbidden name blamed the others](../bugs/one-forbidden-name-blamed-the-others.md) | 0.8.0 | current |
 | [Logins lost their request id](../bugs/logins-lost-their-request-id.md) | 0.8.0 | current |
 | [Every passing node sent its steward every write's record](../bugs/every-passing-node-sent-every-write.md) | 0.8.0 | current |
 | [An overtaken answer dropped the trail's anchor](../bugs/an-overtaken-answer-dropped-the-anchor.md) | 0.8.0 | current |
+| [An export went by its first look](../bugs/an-export-went-by-its-first-look.md) | 0.8.0 | current |
+| [An export's work followed the cluster's whole past](../bugs/an-export-asked-for-every-key.md) | 0.8.0 | current |
+| [An emptied registry forgot a revoked node's trail](../bugs/an-emptied-registry-forgot-a-revoked-trail.md) | 0.8.0 | current |
 | [A certificate that was refused in an opening had no record](../bugs/a-refused-opening-had-no-record.md) | 0.8.0 | current |
 | [A leaver took its steward's old word](../bugs/a-leaver-took-its-stewards-word.md) | 0.8.0 | current |
 | [A closed trail began another chain](../bugs/a-closed-trail-began-a-chain.md) | 0.8.0 | current |
