@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-pub use replace::{replace, rewrite, rewrite_or_overwrite};
+pub use replace::{replace, rewrite, rewrite_or_overwrite, take_turn};
 use zeroize::Zeroizing;
 
 /// Far above any profile, key or token, and keeps a wrong path from filling memory.
@@ -37,7 +37,7 @@ pub fn read_text(path: &Path) -> Result<Zeroizing<String>, FileError> {
 pub fn read_text_within(path: &Path, mebibytes: u64) -> Result<Zeroizing<String>, FileError> {
     let (mut bytes, limit) = (Zeroizing::new(Vec::new()), mebibytes << 20);
     File::open(path)
-        .inspect(|file| _ = replace::take_turn(|| file.try_lock_shared()))
+        .inspect(|file| _ = take_turn(|| file.try_lock_shared()))
         .and_then(|file| file.take(limit + 1).read_to_end(&mut bytes))
         .map_err(|error| FileError::Unreadable(path.into(), error))?;
     if bytes.len() as u64 > limit {

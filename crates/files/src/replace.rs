@@ -70,9 +70,9 @@ fn hand_over(file: &File, old: &Metadata, mode: u32) -> io::Result<bool> {
     Ok(mode & 0o004 != 0 || (serves_group && (keeps_owner || old.uid() == 0)))
 }
 
-/// For a file that is being overwritten. Its holder may be paused, so this waits for only a second.
+/// For a file that is being changed. Its holder may be paused, so this waits for only a second.
 /// A file system without locks passes.
-pub(crate) fn take_turn(try_lock: impl Fn() -> Result<(), TryLockError>) -> bool {
+pub fn take_turn(try_lock: impl Fn() -> Result<(), TryLockError>) -> bool {
     (0..200).any(|_| {
         let is_held = matches!(try_lock(), Err(TryLockError::WouldBlock));
         if is_held {

@@ -310,6 +310,35 @@ fn the_plan_and_each_signer_see_what_a_shorter_file_takes_away() {
     }
 }
 
+#[test]
+fn a_proposal_of_an_admin_who_has_left_asks_for_the_signatures_that_carry_it_out() {
+    let office = Office::with_threshold(2);
+    let waiting = office.propose(SHOP);
+    let b = office.run("b", "admin list --json").json()["you"].take();
+    let c = office.run("b", "admin new --json --out c").json()["key"].take();
+    let set = format!("admin set {b} {c} --threshold 2 --json").replace('"', "");
+    office.sign(&proposal(office.run("a", &set))).ok();
+    let shown = office.run("b", &format!("proposal show {waiting} --json"));
+    assert_eq!(shown.json()["missing_signatures"], 2);
+    office.sign(&waiting).fails(8, "");
+    office.run("c", &format!("proposal sign {waiting}")).ok();
+}
+
+#[test]
+fn orders_can_run_side_by_side_from_one_folder() {
+    let office = &Office::with_threshold(1);
+    std::thread::scope(|scope| {
+        for thread in 0..6 {
+            scope.spawn(move || {
+                for turn in 0..8 {
+                    let role = format!("app role demo r{thread}-{turn} --read a");
+                    office.run("a", &role).ok();
+                }
+            });
+        }
+    });
+}
+
 /// Only the registry knows when each setting was last set, and its status does not say.
 #[test]
 fn proposal_show_notices_a_setting_that_changed_and_came_back() {

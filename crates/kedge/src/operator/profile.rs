@@ -1,9 +1,12 @@
 //! An admin's or an issuer's profile: a client profile with an `[admin]` table.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use kedge_client::Profile;
+use kedge_client::{Profile, files::take_turn};
 use kedge_core::{
     attest::{Issuer, keeper_key},
     crypto::SecretKey,
@@ -205,13 +208,23 @@ impl Operator {
 
     /// Adds to the logbook, and returns it even if it can't be saved.
     pub fn note(&mut self, add: impl FnOnce(&mut Logbook)) -> Result<Logbook> {
+        Ok(self.note_and_tell(add)?.0)
+    }
+
+    /// As [`Self::note`], and says whether the folder has it.
+    pub fn note_and_tell(&mut self, add: impl FnOnce(&mut Logbook)) -> Result<(Logbook, bool)> {
+        // Or commands that run side by side would overwrite each other's notes.
+        let folder = File::open(files::folder_of(self.path()));
+        folder.iter().for_each(|it| _ = take_turn(|| it.try_lock()));
         let before = self.logbook()?;
         let mut logbook = before.clone();
         add(&mut logbook);
+        let mut is_saved = true;
         if logbook != before
             && let Err(error) = logbook.write(&self.logbook_path())
         {
             tracing::warn!("cannot note the cluster's recoveries, admins and members: {error:#}");
+            is_saved = false;
         }
         // The profile itself has one line, so that a copy of it works without its folder.
         let (line, receipts) = (self.likeliest_line(&logbook), &logbook.receipts);
@@ -220,7 +233,7 @@ impl Operator {
             self.rewrite("successions", &text, "note the new admins in");
             self.settings.successions = Some(text);
         }
-        Ok(logbook)
+        Ok((logbook, is_saved))
     }
 
     fn own_line(&self) -> Result<(Vec<Succession>, Receipts)> {

@@ -23,6 +23,7 @@ use kedge_core::{
     crypto::{SecretKey, SigningKey, Statement},
     custody::{CustodyChange, Escrow},
     format::Format,
+    foundings::extends,
     ids::{AppName, ClusterId, Hash, NodeId, Nonce, PublicKey},
     policy::App,
     trust::{AdminSet, Endorsed, Succession, TrustRoot},
@@ -184,6 +185,7 @@ impl Command {
         proposal.origin = Origin::read(file, &proposal.cluster, proposal.change.hash())?;
         match &self {
             Self::Show { .. } => {
+                proposal.address_present_admins(operator)?;
                 let mut report = proposal.summary(operator);
                 if let Some(why) = proposal.change.end_of_papers(operator) {
                     origin::add_end(&why, &mut report);
@@ -203,6 +205,7 @@ impl Command {
                     return Ok(Report::new(text, json!({"changed": false})));
                 }
                 proposal.check_is_current(operator)?;
+                proposal.address_present_admins(operator)?;
                 let report = proposal.sign(operator, file, out.as_deref())?;
                 if report.exit == 0 && proposal.change.seed().is_some() {
                     fs::remove_file(file)
@@ -230,6 +233,18 @@ impl Proposal {
             "only an admin who has signed a proposal can withdraw it; give the file that has your signature"
         );
         self.change.withdraw(operator)
+    }
+
+    /// The registry counts an order's signers among the admins of today, whoever they were when it was made.
+    fn address_present_admins(&mut self, operator: &mut Operator) -> Result<()> {
+        if let Change::Order(order) = &mut self.change
+            && !matches!(order.statement.action, Action::Recover(_))
+            && let Some(status) = operator.confirmed_status()?
+            && extends(&status.view.policy.successions, &order.successions)
+        {
+            (order.successions).clone_from(&status.view.policy.successions);
+        }
+        Ok(())
     }
 
     /// Its drafter chose what it was made against, and may keep this signature for a later day.
@@ -321,11 +336,11 @@ impl Proposal {
         let Change::Order(order) = &self.change else {
             return Ok(());
         };
-        let logbook = operator.note(|it| it.note_order(&order.statement))?;
+        let (logbook, is_saved) = operator.note_and_tell(|it| it.note_order(&order.statement))?;
         // A revocation must never wait for a folder.
         let revokes = matches!(order.statement.action, Action::Revoke(_));
         ensure!(
-            revokes || operator.logbook()? == logbook,
+            revokes || is_saved,
             "nothing was ordered: a later recovery must know of this order, and your profile's folder can't note it; use a folder that you can write, and keep it"
         );
         if takes_accounts(&order.statement) {
