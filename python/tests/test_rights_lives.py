@@ -162,6 +162,18 @@ def test_a_plan_names_the_mapping_that_gives_a_list_a_second_app():
     assert counts["rights lost by a plan"] and not counts["orders refused"]
 
 
+def test_a_plan_names_the_role_or_app_that_gives_a_list_a_second_app():
+    mappings = "oidc://ci/job,app=demo", "oidc://ci/web,app=other,role=api"
+    steps = [
+        AddCa("ci", ("key1",), mappings),
+        Role("other", "api", (("read", "a/"),)),
+        App("revoke", "other"),
+        App("restore", "other"),
+    ]
+    counts = counts_of([steps])
+    assert counts["rights lost by a plan"] and not counts["orders refused"]
+
+
 def test_a_limited_duty_certifies_only_its_role_and_brings_no_client_back():
     steps = [
         ReplaceRoot(),

@@ -6,14 +6,20 @@ from collections import Counter
 from dataclasses import dataclass, replace
 
 from .model import Credential, Model, Token
-from .rights import LOG_IN, Verdict, chosen, grounds_of_apps, has_several_apps, verdicts
+from .rights import (
+    LOG_IN,
+    Verdict,
+    grounds_of_apps,
+    has_several_apps,
+    logged_in,
+    verdicts,
+)
 from .trying import Connection, Trier
 
 # The manual's time for a change of rights to take effect.
 GRACE = 10
 # A busy node may turn a good client away for longer than that.
 LEAST_TRIES = 20
-GIVES_AN_APP = re.compile("create app|restore app|let role")
 
 
 class Differs(Exception):
@@ -56,7 +62,7 @@ class Judge:
             for plan in plans:
                 self.check_plan(plan, who, before, after)
             if isinstance(who, Token) and LOG_IN in now.rights:
-                made = replace(chosen(self.model, who), root=self.model.newest_root)
+                made = logged_in(self.model, who)
                 if made not in self.world.files:
                     self.model.credentials[f"{name}-{made.root}-{made.sub}"] = made
                     self.counts["logins that named their app"] += bool(who.named)
@@ -94,12 +100,12 @@ class Judge:
         token = self.trier.vaults_token(who)
         if bool(token) != (LOG_IN in now.rights):
             raise Differs("login", f"{who} gets {token!r}, in spite of {now}")
-        who = chosen(model, who)
+        who = logged_in(model, who)
         logouts = sum(
             it.uri == who.uri and it.key == who.key for it in model.logged_out
         )
         ends = model.closings, logouts
-        made = replace(who, root=model.newest_root, app=now.app, ends=ends)
+        made = replace(who, app=now.app, ends=ends)
         if token and made not in self.world.files:
             model.credentials[f"{name}-{made.root}-{made.sub}-{made.app}-{ends}"] = made
             self.world.keep(made, token)
@@ -162,9 +168,6 @@ class Judge:
         lines = plan.takes_away + [
             it for it in plan.effects if it.startswith(("retire", "cut off"))
         ]
-        # No plan knows that a new app or role is a second one for some list.
-        if LOG_IN in before.rights:
-            lines += [it for it in plan.effects if GIVES_AN_APP.search(it)]
         lost = before.rights.keys() - now.rights.keys()
         return [it for it in lost if not self.names(lines, before.rights[it])]
 

@@ -70,6 +70,8 @@ class Token:
     named: str | None = None
     # With these, its `sub` is a list.
     others: Texts = ()
+    # A list's certificate has its names under these listings too, which there were at its login.
+    twins: frozenset[str] = field(default=frozenset(), compare=False)
 
     @property
     def claims(self) -> dict[str, str]:

@@ -11,6 +11,7 @@ from .model import (
     Credential,
     Foreign,
     Issued,
+    Listing,
     Model,
     Texts,
     Token,
@@ -94,6 +95,8 @@ def grounds_of_apps(model: Model, who: Token) -> list[str]:
             grounds += [f"{verb} {it.app}" for verb in verbs]
         if (role := it.access.partition("role=")[2]) and gives_any(model, it):
             grounds += [f"let role {role} of app {it.app}", f"role {role}'s right"]
+            mapping = model.listings[who.issuer].mappings[it.place]
+            grounds += [f"matches both {mapping} and"]
     return grounds
 
 
@@ -108,6 +111,20 @@ def chosen(model: Model, who: Token) -> Token:
         return not is_live, not gives_any(model, it), *narrower, it.place
 
     return min(who.as_each(), key=rank)
+
+
+def logged_in(model: Model, who: Token) -> Token:
+    """The certificate that it would get now."""
+    own = model.listings[who.issuer]
+    others = [it for it in ISSUERS if it in model.listings and it != who.issuer]
+    twins = frozenset(it for it in others if are_twins(own, model.listings[it]))
+    return replace(chosen(model, who), root=model.newest_root, twins=twins)
+
+
+def are_twins(own: Listing, other: Listing) -> bool:
+    """The manual does not say from which names, or for how many more orders, `--separate` sets one apart."""
+    is_apart = own.is_separate or other.is_separate
+    return not is_apart or other.is_revoked or bool(own.has_had & other.has_had)
 
 
 def is_let_in(model: Model, who: Credential) -> bool:
@@ -176,17 +193,15 @@ def of_token(model: Model, who: Token) -> Iterator[Verdict]:
         is_by_own_claims = {*claims} <= {*ISSUERS[who.issuer]} and bars_of(
             model, (None, who.uri_at(name))
         )
-        if who.root is not None and not is_by_own_claims:
-            # A list's certificate has its names under those listings that there were at its login.
-            yield from [Verdict(bars=shared)] * bool(who.others)
-            continue
-        if (own.is_separate or other.is_separate) and not (
-            other.is_revoked or own.has_had & other.has_had
-        ):
-            # The manual does not say from which names, or for how many more orders, `--separate` sets one apart.
-            yield Verdict(bars=shared)
-        else:
+        if who.others and name in who.twins:
             bars += shared
+        elif who.root is not None and not is_by_own_claims:
+            # That listing came after its login, or may have been set apart then.
+            yield from [Verdict(bars=shared)] * bool(who.others)
+        elif are_twins(own, other):
+            bars += shared
+        else:
+            yield Verdict(bars=shared)
     if own.is_revoked:
         bars.append(f"<{who.issuer}>")
     if who.root is not None and who.root < model.oldest_root:
