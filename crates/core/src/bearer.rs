@@ -10,8 +10,9 @@ use zeroize::Zeroizing;
 
 use crate::{
     crypto::{Signed, Statement},
-    ended::{Ending, Series, TokenId},
+    ended::{Ending, MAX_A_MINUTE, Series, TokenId},
     error::{Code, Error},
+    format::Format,
     ids::{AppName, ClusterId, Hash, PublicKey},
     policy::{Caller, ClientId, ClientUri, Subject, VaultTerms},
     trust::TrustRoot,
@@ -151,6 +152,28 @@ impl View {
     /// A new series ends a token too, since none comes back.
     pub fn has_ended(&self, token: &Ending) -> bool {
         self.ended_tokens.has(token) || self.token_series() != Some(token.series)
+    }
+
+    /// The last epoch that did more than end tokens. Leases and stands go by it, since only Vault's port takes tokens.
+    pub fn decisive_epoch(&self) -> u64 {
+        let lull = self.ended_tokens.lull;
+        // † Any other change ends the lull.
+        match lull.last == self.epoch {
+            true => lull.first,
+            false => self.epoch,
+        }
+    }
+
+    /// See [`Endings::share`](crate::ended::Endings::share).
+    pub fn share_of_endings(&self) -> usize {
+        match self.format >= Format::V8 {
+            true => (MAX_A_MINUTE / self.policy.apps.len().max(1)).max(1),
+            false => 0,
+        }
+    }
+
+    pub fn has_room_to_end(&self, token: &Ending) -> bool {
+        (self.ended_tokens).has_room_for(token, self.share_of_endings())
     }
 
     /// That of the tokens which count now.

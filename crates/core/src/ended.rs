@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ids::AppId, policy::Shared};
+use crate::{format::since_8, ids::AppId, policy::Shared};
 
-/// Of the tokens that would end in one minute. Tokens last an hour at most, so the whole list stays under 4 MiB.
+/// Of the tokens that would end in one minute. As many again are kept in equal shares for the apps that come late.
+/// Tokens last an hour at most, so the whole list stays under 8 MiB.
 pub const MAX_A_MINUTE: usize = 4096;
 /// So that one app can't use the list up.
 pub const MAX_AN_APP_A_MINUTE: usize = 1024;
@@ -25,12 +26,25 @@ pub struct Ending {
 }
 
 /// One change to the list.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Endings {
     /// The list forgets any other.
     pub series: Series,
     pub time_ms: u64,
     pub tokens: Vec<Ending>,
+    /// How many each app can end in a minute, whatever the others do.
+    #[serde(with = "since_8")]
+    pub share: usize,
+    /// It ends with this change's epoch.
+    #[serde(with = "since_8")]
+    pub lull: Lull,
+}
+
+/// The epochs after the first, up to the last, did nothing but end tokens.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lull {
+    pub first: u64,
+    pub last: u64,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +54,8 @@ pub struct EndedTokens {
     lapsed_below: u64,
     /// A change copies and hashes only the minutes that it adds to.
     by_minute: BTreeMap<u64, Shared<BTreeSet<(AppId, TokenId)>>>,
+    #[serde(with = "since_8")]
+    pub(crate) lull: Lull,
 }
 
 impl EndedTokens {
@@ -51,13 +67,15 @@ impl EndedTokens {
             && (has_lapsed || self.by_minute.get(&token.minute).is_some_and(is_listed))
     }
 
-    pub fn has_room_for(&self, token: &Ending) -> bool {
+    pub fn has_room_for(&self, token: &Ending, share: usize) -> bool {
         let listed = self.by_minute.get(&token.minute);
         listed
             .filter(|_| token.series == self.series)
             .is_none_or(|all| {
                 let own = all.range((token.app, [0; 8])..=(token.app, [u8::MAX; 8]));
-                all.len() < MAX_A_MINUTE && own.count() < MAX_AN_APP_A_MINUTE
+                let own = own.count();
+                let most = if own < share { 2 } else { 1 } * MAX_A_MINUTE;
+                all.len() < most && own < MAX_AN_APP_A_MINUTE
             })
     }
 
@@ -76,10 +94,14 @@ impl EndedTokens {
             *self = Self::default();
             self.series = change.series;
         }
+        self.lull = change.lull;
         self.lapsed_below = self.lapsed_below.max(minute_of(change.time_ms));
         self.by_minute = self.by_minute.split_off(&self.lapsed_below);
         for token in &change.tokens {
-            if token.series == self.series && !self.has(token) && self.has_room_for(token) {
+            if token.series == self.series
+                && !self.has(token)
+                && self.has_room_for(token, change.share)
+            {
                 let minute = self.by_minute.entry(token.minute).or_default();
                 minute.edit().insert((token.app, token.id));
             }
@@ -111,6 +133,7 @@ mod tests {
             series: SERIES,
             time_ms: minute * 60_000,
             tokens: tokens.into_iter().collect(),
+            ..Endings::default()
         });
     }
 
@@ -135,6 +158,22 @@ mod tests {
             let most = MAX_A_MINUTE.min((usize::from(app) + 1) * MAX_AN_APP_A_MINUTE);
             assert_eq!(list.count(), most);
         }
-        assert!(!list.has_room_for(&token(10, 9, 0)) && list.has_room_for(&token(11, 0, 0)));
+        assert!(!list.has_room_for(&token(10, 9, 0), 0) && list.has_room_for(&token(11, 0, 0), 0));
+    }
+
+    #[test]
+    fn each_app_gets_its_share_whatever_the_others_have_ended() {
+        let (mut list, share) = (EndedTokens::default(), MAX_A_MINUTE / 40);
+        for app in 0..40 {
+            let tokens = Vec::from_iter((0..1100).map(|it| token(10, app, it)));
+            list.apply(&Endings {
+                series: SERIES,
+                tokens: tokens.clone(),
+                share,
+                ..Endings::default()
+            });
+            assert!(tokens[..share].iter().all(|it| list.has(it)));
+        }
+        assert_eq!(list.count(), MAX_A_MINUTE + 36 * share);
     }
 }

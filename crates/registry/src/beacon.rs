@@ -52,7 +52,7 @@ impl Registry {
             stand: stand.map(|stand| Stand {
                 id: stand.id,
                 electorates: stand.electorates,
-                epoch: state.view.epoch,
+                epoch: state.view.decisive_epoch(),
                 height: state.head.height,
             }),
             view: state.view.clone(),

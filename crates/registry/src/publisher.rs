@@ -90,7 +90,7 @@ impl Publisher {
             let terms = LeaseTerms {
                 nonces: tree.root(),
                 era: self.view.era,
-                epoch: self.view.epoch,
+                epoch: self.view.decisive_epoch(),
                 height,
                 roster: *self.roster.get_or_init(|| Roster::of(&self.view).hash()),
             };

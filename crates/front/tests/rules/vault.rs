@@ -245,8 +245,8 @@ fn only_the_registrys_signature_makes_a_token() {
 fn ending(bearer: &Bearer) -> Change {
     Change::EndTokens(Endings {
         series: bearer.series,
-        time_ms: 0,
         tokens: vec![bearer.ending()],
+        ..Endings::default()
     })
 }
 

@@ -104,7 +104,7 @@ impl Permits {
     /// It changes nothing that the node knows, so every limit on serving without a confirm runs on.
     pub fn on_stand(&mut self, round: u64, horizon: Horizon, cx: &mut Context) {
         // † A higher epoch may be another history's, and a lower one lacks a change.
-        if horizon.epoch != cx.view.epoch {
+        if horizon.epoch != cx.view.decisive_epoch() {
             return;
         }
         self.confirming.retain(|waiter| {

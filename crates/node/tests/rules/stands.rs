@@ -1,9 +1,11 @@
 //! What a node takes from a quorum without the registry's leader.
 
 use kedge_core::{
+    ended::{Endings, Lull},
     format::Format,
     policy::Caller,
     session::{Horizon, ToNode},
+    view::Change,
 };
 use kedge_node::{Event, Permit, Reply, Request};
 use kedge_testkit::script::*;
@@ -42,6 +44,29 @@ fn a_stand_answers_only_for_keys_that_were_asked_for_before_its_round() {
     };
     assert!(permit.keys(&caller(), 1).is_ok());
     assert_eq!(script.node.gate().rounds().answered, rounds);
+}
+
+#[test]
+fn a_stand_holds_for_a_view_that_has_only_ended_tokens_since() {
+    for has_more in [false, true] {
+        let mut script = Script::serving_at(Format::V8);
+        let (horizon, first) = (present(&script), script.view.epoch);
+        let lull = Lull {
+            first,
+            last: first + 1,
+        };
+        script.change(Change::EndTokens(Endings {
+            lull,
+            ..Endings::default()
+        }));
+        if has_more {
+            script.change(Change::EndTokens(Endings::default()));
+        }
+        script.confirm();
+        let round = ask(&mut script, 1);
+        script.tell(ToNode::Stands(round, horizon));
+        assert_eq!(permits(&script).is_empty(), has_more);
+    }
 }
 
 #[test]

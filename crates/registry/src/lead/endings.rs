@@ -22,7 +22,7 @@ impl Endings {
     pub fn add(&mut self, token: Ending, cx: &Context) {
         let view = &cx.state().view;
         let is_news = view.token_series() == Some(token.series) && !view.ended_tokens.has(&token);
-        if is_news && view.ended_tokens.has_room_for(&token) && self.waiting.len() < MAX_AT_ONCE {
+        if is_news && view.has_room_to_end(&token) && self.waiting.len() < MAX_AT_ONCE {
             self.waiting.insert(token);
         }
     }

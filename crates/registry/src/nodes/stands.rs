@@ -30,7 +30,8 @@ impl Registry {
         let (mut newest, mut petitions) = (BTreeMap::new(), Vec::new());
         self.rounds.stand(id, |Question { from, ask, .. }| {
             match ask {
-                Ask::Confirm { id, epoch, .. } if *epoch == horizon.epoch => {
+                // The node knows whether its later epochs have only ended tokens.
+                Ask::Confirm { id, epoch, .. } if *epoch >= horizon.epoch => {
                     newest.insert(*from, *id);
                 }
                 Ask::Petition(id, petition) if self.census.seated.contains_key(from) => {

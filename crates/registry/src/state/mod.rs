@@ -467,7 +467,7 @@ impl StateMachine for State {
     fn horizon(&self) -> Option<Horizon> {
         // † A recovery or a dispute begins without a new epoch.
         (self.is_open() && !self.awaits_witnesses()).then_some(Horizon {
-            epoch: self.view.epoch,
+            epoch: self.view.decisive_epoch(),
             height: self.head.height,
             time_ms: self.time_ms,
         })

@@ -77,6 +77,7 @@ impl State {
             Advance::Carry(carry) => carry.blocks.iter().for_each(|it| reach(it.head)),
             Advance::Time(time_ms) => bound.time_ms = bound.time_ms.max(time_ms),
             Advance::Nothing => {}
+            Advance::Unknown if matches!(command, Command::EndTokens(_)) && self.may_lull() => {}
             Advance::Unknown => return None,
         }
         Some(bound)

@@ -1,11 +1,14 @@
 use kedge_core::{
     audit::AuditHead,
+    beacon,
+    ended::Ending,
     ids::*,
     lease::{Roster, nonce_leaf},
     policy::Quota,
     session::*,
     status::Refusal,
     view::ViewUpdate,
+    wire,
 };
 use kedge_registry::admin::{Action, Answer, Call, Revocation};
 
@@ -30,6 +33,49 @@ fn answer(world: &World, node: usize) -> Option<Confirmed> {
         ToNode::Confirmed(confirmed) if confirmed.id == ID => Some(*confirmed.clone()),
         _ => None,
     })
+}
+
+#[test]
+fn a_lease_and_the_beacon_name_the_last_epoch_that_did_more_than_end_tokens() {
+    let mut world = World::serving(3);
+    let shown = |world: &mut World| {
+        ask(world, 0, 0, Some(nonce_leaf(&Nonce::default())));
+        world.run(500);
+        let query = beacon::Query {
+            cluster: world.keys.trust.cluster(),
+            takes_pause: true,
+            nonce: Nonce::default(),
+            signer: None,
+            places: Vec::new(),
+        };
+        let bearing = world.process(0).unwrap().bearing();
+        let said = bearing.answer(&[query], &mut Default::default(), &mut rand::rng());
+        let (said, trust) = (wire::decode::<beacon::Answer>(&said[0]), &world.keys.trust);
+        let said = said.unwrap().verify(&trust.registry, &trust.cluster());
+        let lease = answer(world, 0).unwrap().lease.unwrap();
+        [
+            lease.terms.unverified().epoch,
+            said.unwrap().0.stand.as_ref().unwrap().epoch,
+        ]
+    };
+    for lifetime_s in [900, 600] {
+        world.must(crate::vault::open(lifetime_s));
+        world.run(500);
+        let view = world.view();
+        assert_eq!(shown(&mut world), [view.epoch; 2]);
+        for number in 0..2 {
+            let token = Ending {
+                series: view.token_series().unwrap(),
+                minute: (world.unix_ms() / 1000 + u64::from(lifetime_s)) / 60,
+                app: AppId::default(),
+                id: [number; 8],
+            };
+            world.process(0).unwrap().end_token(token);
+            world.until(1000, |it| it.view().ended_tokens.has(&token));
+            world.run(500);
+            assert_eq!(shown(&mut world), [view.epoch; 2]);
+        }
+    }
 }
 
 #[test]

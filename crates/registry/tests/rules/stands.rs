@@ -3,7 +3,9 @@
 use kedge_core::{
     bearer::TokenText,
     clock::MAX_TIME_GAP_MS,
+    ended::Ending,
     format::Format,
+    ids::AppId,
     login::Petition,
     policy::Quota,
     session::{Confirm, Horizon, Stamp, ToNode, ToRegistry},
@@ -143,6 +145,33 @@ fn no_view_stands_once_an_order_is_committed() {
         }
         assert!(world.view().epoch > epoch);
     }
+}
+
+#[test]
+fn a_view_stands_while_tokens_end() {
+    let mut world = with_a_late_leader(5);
+    world.must(crate::vault::open(900));
+    world.run(2000);
+    let view = world.view();
+    for number in 0..4 {
+        let token = Ending {
+            series: view.token_series().unwrap(),
+            minute: world.unix_ms() / 60_000 + 15,
+            app: AppId::default(),
+            id: [number; 8],
+        };
+        let leader = world.leader().unwrap();
+        world.process(leader).unwrap().end_token(token);
+        // None of the followers will hear that it is committed.
+        let is_last = number == 3;
+        world.run(if is_last { 230 } else { 1000 });
+        world.replicas[leader].is_cut_off = is_last;
+    }
+    let (epoch, follower) = (world.view().epoch, (world.leader().unwrap() + 1) % 5);
+    assert!(epoch >= view.epoch + 3);
+    ask(&mut world, follower, FIRST_ID, epoch);
+    world.until(250, |it| stands(it).next().is_some());
+    assert!(stands(&world).all(|it| it.1.epoch == view.epoch));
 }
 
 #[test]

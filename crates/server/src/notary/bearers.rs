@@ -63,10 +63,10 @@ impl Notary {
     pub(super) fn ending_of(&self, token: &TokenText, facts: Facts<'_>) -> Result<Ending, Error> {
         let ended = &facts.view.ended_tokens;
         let ending = self.signers.read(token.expose(), facts.view)?.ending();
-        if !ended.has(&ending) && !ended.has_room_for(&ending) {
+        if !ended.has(&ending) && !facts.view.has_room_to_end(&ending) {
             let why = format!(
-                "this token still works: of one minute's tokens, an app can end {MAX_AN_APP_A_MINUTE} early, and all apps \
-                 {MAX_A_MINUTE}. Keep a token for longer, or have an admin revoke its client"
+                "this token still works: of one minute's tokens, an app can end {MAX_AN_APP_A_MINUTE} early, and only its share \
+                 once all apps have ended {MAX_A_MINUTE}. Keep a token for longer, or have an admin revoke its client"
             );
             return Err(Error::new(Code::Overloaded, why));
         }
