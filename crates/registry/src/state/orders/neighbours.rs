@@ -37,6 +37,9 @@ impl Planner<'_> {
             return;
         }
         self.note_shadows(new);
+        if under.is_empty() && policy.revoked_cas.is_empty() {
+            return;
+        }
         let now = policy.client_cas.get(&Hash::of_bytes(&new.der));
         let gained = (new.uris.mappings())
             .without(now.map_or(&Mappings::default(), |it| it.uris.mappings()));
