@@ -34,7 +34,6 @@ The simulator still leaves out the audit trail's anchor. Seed 9100078 was the or
 | The test of an unstored seed lost a permit from before the rotation, and `Encrypt` | An early request that uses such a seed | Restored |
 | Three tests write once more after the write that they lose | A recovery that loses just the last write unasked | Restored: `the_last_write_alone_is_kept_or_its_loss_is_shown` |
 | The simulated admins keep to the side that they chose | A return to a defeated side | Rightly changed. **Owed:** a script |
-| The judge of rights takes "let role" as notice of any token's loss, and either verdict for a list that another listing has revoked | A silent plan | **Owed:** only where the list's number of apps changes, and demand the bar |
 | The scenes of a missed recovery no longer empty the replicas | That return, with witnesses | **Owed:** the old letters, with witnesses |
 | The oracle's `unseen` names a write without its version | A repeat of it that is acknowledged after a founding | Restored |
 | The independent check upgrades from 0.7.0, not 0.6.0 | Faults beside 0.6.0 | A step of each release |

@@ -22,6 +22,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [A logout counted as a change of policy](../bugs/a-logout-was-a-change-of-policy.md) | 0.8.0 | current |
 | [A follower with a hung disk got one MiB of the log](../bugs/a-hung-follower-got-one-mib.md) | 0.8.0 | current |
 | [A deaf leader kept its followers](../bugs/a-deaf-leader-kept-its-followers.md) | 0.8.0 | current |
 | [A replica with a crawling clock kept the lead](../bugs/a-crawling-clock-kept-the-lead.md) | 0.8.0 | current |

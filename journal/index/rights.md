@@ -28,6 +28,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [One group kept a person from what another gave](../bugs/one-group-hid-what-another-gave.md) | 0.8.0 | current |
 | [New apps and roles met old mappings unannounced](../bugs/new-apps-and-roles-met-old-mappings.md) | 0.8.0 | current |
 | [The listed keys drifted from the issuer's, beside a running keeper](../bugs/listed-keys-drifted-from-the-issuers.md) | 0.8.0 | current |
+| [Four apps used up the room for ended tokens](../bugs/four-apps-used-up-the-ends-of-tokens.md) | 0.8.0 | current |
 | [Any CA or certifier could vouch for a keeper](../bugs/anyone-could-vouch-for-a-keeper.md) | 0.8.0 | current |
 | [An unlisted CA hid that two listed ones share clients](../bugs/an-unlisted-ca-hid-a-chain.md) | 0.8.0 | current |
 | [An undated key set let an older file in](../bugs/an-undated-key-set-let-an-older-file-in.md) | 0.8.0 | current |
