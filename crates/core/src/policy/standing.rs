@@ -138,6 +138,13 @@ impl Policy {
                 own.outdate(theirs);
             }
         }
+        // † Nor does a later removal there that keeps a certifier's clients say anything of a cut-off here.
+        for (key, theirs) in &rival.custody.dismissed_ms {
+            let is_earlier = (self.custody.dismissed_ms.get(key)).is_some_and(|own| own < theirs);
+            if is_earlier && !rival.custody.can_dismiss(key) {
+                (self.custody.edit().dismissed_ms).insert(*key, theirs.saturating_add(1));
+            }
+        }
     }
 
     /// Disks may have data under the guards of another history. One whose admins this history never

@@ -201,6 +201,22 @@ fn another_historys_endings_are_kept_whatever_this_one_knows_of_their_subjects()
         }
     }
 
+    let grant = || Grant(key, [Duty::Certify(pay.clone())].into());
+    let parted = with(
+        &first,
+        custody(vec![grant(), Disown(key), DateDismissal(key, 1), grant()]),
+    );
+    let mut rival = with(&parted, custody(vec![Disown(key), DateDismissal(key, 2)]));
+    let mild = vec![
+        Grace(key, Some(pay.clone()), 9),
+        Dismiss(key),
+        DateDismissal(key, 3),
+    ];
+    let mut kept = with(&parted, custody(mild));
+    Arc::make_mut(&mut rival.policy).outdate_restorations(&kept.policy);
+    keep_foreign_revocations(&mut kept, &rival);
+    assert!(kept.policy.custody.has_ended(&key, &pay, 0));
+
     let (at, hash) = (Default::default(), Hash::of_bytes(b"stolen"));
     let stolen = vec![
         PolicyChange::AddClientCa(ClientCa::new(b"stolen".into(), UriScheme::Native)),

@@ -21,6 +21,8 @@ fn shuts_out_more(view: &View, other: &View) -> bool {
     let mut releases = own.releases.keys().map(|it| Subject::Release(*it));
     releases.any(|it| own.is_revoked(&it) && !other.is_revoked(&it))
         || !own.custody.dismissed.is_subset(&other.custody.dismissed)
+        || (own.custody.dismissed_ms.iter())
+            .any(|(key, at)| Some(at) > other.custody.dismissed_ms.get(key))
 }
 
 impl Review<'_> {
@@ -140,4 +142,21 @@ impl Review<'_> {
         .map(|(subject, it)| PolicyChange::Standing(subject.clone(), *it))
         .collect()
     }
+}
+
+#[test]
+fn a_keys_second_dismissal_shuts_it_out_anew() {
+    use kedge_core::{custody::CustodyChange, ids::PublicKey, trust::TrustRoot};
+    let dismissed = |mut view: View, time_ms| {
+        let (custody, key) = (
+            Arc::make_mut(&mut view.policy).custody.edit(),
+            PublicKey([1; 32]),
+        );
+        custody.apply(CustodyChange::Disown(key));
+        custody.apply(CustodyChange::DateDismissal(key, time_ms));
+        view
+    };
+    let once = dismissed(View::first(&TrustRoot::empty(Format::NEWEST)), 1);
+    let twice = dismissed(once.clone(), 2);
+    assert!(shuts_out_more(&twice, &once) && !shuts_out_more(&once, &twice));
 }
