@@ -8,6 +8,8 @@
 
 **Fix.** The recovery calls the restore's own function for each key with a later date. That also carries a removal with `--keep-clients`, and that of a delegate who certifies nothing. It lists each CA whose revocation it takes.
 
+A second model found that a later removal with `--keep-clients` on the kept timeline still hid a cut-off on the other, since its date was the later. Between rival timelines the earlier end now wins, unless the key has its duties back. By its lead, an auditor's second dismissal now also brings new keys.
+
 I did not join the two merges. A restore may take the other policy for a later one, and a recovery must let the later word win on each subject.
 
 **Cost.** Both need format 8, since replicas apply the merge from their log. A delegate that the other timeline removed and added again keeps its clients, but must be added again.

@@ -28,6 +28,8 @@ SECONDS = float(os.environ.get("KEDGE_FUZZ_SECONDS", "0"))
 pytestmark = pytest.mark.timeout(SECONDS + 600)
 # For one request.
 MOST_CPU_S, MOST_GROWTH_MIB = 1, 64
+# For all. In a long run, the allocator of each of a node's threads comes to keep a few.
+MOST_TOTAL_MIB = 256 if SECONDS else 128
 
 NUMBERS = [0, 1, 2, -1, 7, 3600, 2**31, 2**32 - 1, 2**32, 2**63 - 1, 2**63, 2**64 - 1, 2**64, 10**40, 0.5, 1e308]  # fmt: skip
 TIMES = ["1h", "0s", "-1s", "1ns", f"{2**64 - 1}s 1000000000ns", f"{2**63}h", "9999999y", "9999-12-31T23:59:60+23:59", "Thu, 31 Dec 9999 23:59:59 GMT"]  # fmt: skip
@@ -96,7 +98,7 @@ NATIVE = [
 class Server:
     def __init__(self, pid, connect, headers):
         self.proc, self.connect, self.headers = Path(f"/proc/{pid}"), connect, headers
-        self.statuses = Counter()
+        self.statuses, self.began_mib = Counter(), self.peak_mib()
 
     def peak_mib(self):
         status = (self.proc / "status").read_text()
@@ -113,6 +115,8 @@ class Server:
         what = f"{method} {path} {headers} {(body or '')[:300]}"
         deadline = time.monotonic() + PATIENCE
         while True:
+            # The peak starts again from what it has now.
+            (self.proc / "clear_refs").write_text("5")
             before_s, before_mib, link = self.cpu_s(), self.peak_mib(), self.connect()
             try:
                 link.request(method, path, body, self.headers | headers)
@@ -128,6 +132,7 @@ class Server:
                 link.close()
         assert self.cpu_s() - before_s < MOST_CPU_S, what
         assert self.peak_mib() - before_mib < MOST_GROWTH_MIB, what
+        assert self.peak_mib() - self.began_mib < MOST_TOTAL_MIB, what
         self.statuses[answer.status] += 1
         return text
 

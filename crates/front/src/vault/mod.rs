@@ -81,7 +81,9 @@ impl VaultPort {
             next_id: AtomicU64::new(0),
             closing: watch::Sender::new(false),
         });
-        port.line.spawn(port.clone().accept(listener)).detach();
+        // Before the task runs, or a stop just now would find no listener to wait for.
+        let closing = port.closing.subscribe();
+        (port.line.spawn(port.clone().accept(listener, closing))).detach();
         Ok(port)
     }
 
@@ -95,8 +97,7 @@ impl VaultPort {
         self.closing.receiver_count() > 0
     }
 
-    async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let mut closing = self.closing.subscribe();
+    async fn accept(self: Arc<Self>, listener: TcpListener, mut closing: watch::Receiver<bool>) {
         loop {
             let stream = tokio::select! {
                 biased;
