@@ -26,10 +26,10 @@ A model tried the first version on real processes, and found three networks that
 | Seen | Cause | Mend |
 |---|---|---|
 | Behind a TCP balancer, one connection to a dead node failed the command. It had taken 4.6 s before | An address was one way, but a balancer leads to another node each time | With no other dial left, a try dials seeds three more times. It takes 0.3 s |
-| With the nodes' UDP blocked, agents were out for 21 to 74 s after an outage, as with 0.7.0 | Dials backed off to 30 s once a replica had answered, as if taps would show the nodes' return | They do so only once a tap has shown a full network. It takes 1 to 8 s |
+| With the nodes' UDP blocked, agents were out for 21 to 74 s after an outage, as with 0.7.0 | Dials backed off to 30 s once a replica had answered, as if taps would show the nodes' return | They do so only once a tap has shown a full network. Otherwise they are 6 s apart, and six agents took 2 to 16 s |
 | A cut flow cost 3.7 s if the other seeds were abroad | Streams' head start was the near node's round trips, and a far node was dialled | The node whose finish was lost is dialled first, and the head start covers whichever is |
 
-So a crowd that hears no tap at all now dials every 2 to 4 s, where it backed off to 30 s.
+So a crowd that hears no tap at all now dials every 6 s, where it backed off to 30 s. That was not measured with a crowd.
 
 ## Times, in the model
 | Network | In within |

@@ -24,4 +24,4 @@ Each client thread also wipes 256 KiB of its stack once a second.
 So it may cost up to a tenth, although all ranges overlap. A buffer that grows is now always copied.
 A program that embeds the library has its own allocator, so its memory is as before.
 
-**Test.** `python/tests/test_memory.py` searches a node for every secret in its client's key log.
+**Test.** `python/tests/test_memory.py` searches a node for every secret in its client's key log. `mended/ended_sessions_leave_memory.py` does the like for datagrams, on request.

@@ -14,6 +14,8 @@ use crate::{driver::LoginCredit, surroundings::jittered};
 const FIRST_GAP: Duration = Duration::from_secs(1);
 /// Between two probes, which are as far apart as they have been in vain: the least and the most.
 const GAP: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(4));
+/// The most between two dials once a replica has answered. The nodes may be behind a network so full that it loses every tap.
+const DOUBTFUL_GAP: Duration = Duration::from_secs(6);
 /// The most between two dials once a tap has shown a full network. Taps will show the end of that too, and cost it less.
 const WARY_GAP: Duration = Duration::from_secs(30);
 /// An errand that has paused for so long is no part of a rush.
@@ -91,6 +93,7 @@ impl Record {
     pub fn probed(&mut self, means: Means, was_named: bool, now: Instant) {
         let most = match means {
             Means::Stream if self.has_met_a_jam => WARY_GAP,
+            Means::Stream if !self.named.is_empty() => DOUBTFUL_GAP,
             _ => GAP.1,
         };
         let waited = self.ignored_since.map_or(Duration::ZERO, |it| now - it);

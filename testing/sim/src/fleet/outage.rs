@@ -308,6 +308,7 @@ async fn clients_whose_own_nodes_fall_silent_together_find_others_in_time() {
 async fn known_issue_without_udp_clients_whose_own_nodes_fall_silent_are_slow_to_try_others() {
     let mut fleet = silence_a_third(Udp::Blocked).await;
     let late = fleet.stays_late_under(8000).await;
+    fleet.stays_late_under(1).await;
     assert!(late.is_zero(), "some are late for {late:?}");
 }
 

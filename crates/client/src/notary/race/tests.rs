@@ -271,29 +271,50 @@ fn a_client_that_no_answer_pleases_soon_shakes_hands_rarely() {
 #[test]
 fn a_login_that_nobody_answers_probes_rarely_until_a_node_does() {
     let full = node(Fate::Says(Fitness::Full), Fate::Lost(Step::Reach), NEAR);
-    for (silent, most_dials) in [(GONE, 24), (full, 12)] {
+    for silent in [GONE, full] {
         let mut network = with_beacon(0, &[silent; 6]);
         network.seeds = 3;
-        let outcome = network.run(ms(65_000));
-        let later = |means| {
-            let is_it = |act: &Act| matches!(act, Act::Reach { way, .. } if way.means == means);
-            outcome
+        for seed in 0..20 {
+            network.seed = seed;
+            let outcome = network.run(ms(60_000));
+            let end = outcome
                 .acts
                 .iter()
-                .filter(|it| it.0 > DEADLINE && is_it(&it.1))
-                .count()
-        };
-        let [taps, dials] = Means::BOTH.map(later);
-        assert!(
-            (10..=40).contains(&taps) && (2..=most_dials).contains(&dials),
-            "{taps} {dials}"
-        );
+                .find(|it| it.1 == Act::GiveUp)
+                .unwrap()
+                .0;
+            let [taps, dials] = outcome.reaches(Duration::ZERO..end);
+            // Its first try goes to each of the six once.
+            assert!(taps == 6 && dials <= 6, "{taps} {dials}");
+            let [taps, _] = outcome.reaches(Duration::ZERO..Duration::MAX);
+            let [_, dials] = outcome.reaches(ms(1000)..Duration::MAX);
+            let is_rare = (15..=40).contains(&taps) && (4..=12).contains(&dials);
+            assert!(is_rare, "seed {seed}: {taps} {dials}");
+        }
     }
     let mut network = with_beacon(9, &[SOUND; 3]);
     network.cut_for = ms(60_000);
     gets_in(&network, ms(75_000));
     network.nodes[9..].fill(WITHOUT_UDP);
     gets_in(&network, ms(75_000));
+}
+
+#[test]
+fn a_prompt_handshake_ends_the_back_off_at_once() {
+    let refuses = Fate::TurnsAway(Step::Plea);
+    let mut network = seeds([node(refuses, refuses, NEAR), GONE, GONE, GONE]);
+    network.cut_for = ms(30_000);
+    let outcome = network.run(ms(90_000));
+    let first = |after, is_it: fn(&Act) -> bool| {
+        let mut acts = outcome
+            .acts
+            .iter()
+            .filter(|it| it.0 >= after && is_it(&it.1));
+        acts.next().unwrap().0
+    };
+    let heard = first(network.cut_for, |it| matches!(it, Act::Plead(..)));
+    let next_try = first(heard, |it| *it == Act::GiveUp);
+    assert_eq!(outcome.reaches(next_try..next_try + ms(100)), [4, 3]);
 }
 
 #[test]

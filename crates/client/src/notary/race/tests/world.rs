@@ -1,6 +1,6 @@
 //! Stands in for an errand's sockets and timers, and for the pauses between its tries.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use kedge_core::{frames::datagram::opening::Fitness, hello::Hello};
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
@@ -141,6 +141,15 @@ impl Node {
 }
 
 impl Outcome {
+    /// The taps and the dials in this time.
+    pub fn reaches(&self, span: Range<Duration>) -> [usize; 2] {
+        Means::BOTH.map(|means| {
+            let acts = self.acts.iter().filter(|it| span.contains(&it.0));
+            acts.filter(|it| matches!(it.1, Act::Reach { way, .. } if way.means == means))
+                .count()
+        })
+    }
+
     pub fn handshakes_begun(&self) -> usize {
         self.acts
             .iter()
