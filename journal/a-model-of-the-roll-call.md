@@ -54,6 +54,13 @@ A node that joined after the only leaver had gone could be spared, if the record
 
 ## Not modelled
 - Witnesses' own word, strangers and foundings, which have their own models.
-- Nodes that become members without a block: in the last step of the genesis, or by `recover --keep`. By reading, a node that was never a member here could then help one that is.
+- Nodes that become members without a block: in the last step of the genesis, or by `recover --keep`. A node that was never a member here can then help one that is. A model that tested this showed it for the genesis, on real processes, in 4 of 4 runs. It is a known issue. The likely fix is for the claim to name the nodes that may become founders, and nobody has tried it.
 - The past of a cluster from before the raise. It is taken to have had the default minimum, and today's regions.
 - A standing excuse that was cancelled after the moment to which the replicas went back. A cold start can't know of that.
+
+## Strangers' later writes
+The third known loss is no short cut of the roll call. Nodes that an accepted loss left out serve again on old replicas, under clocks that date this before the loss.
+Swap the two events, and shift the clocks: the nodes served first, and the admins then gave exactly that up. Every disk is the same. So a rule either stops the cluster in both runs, or in neither.
+
+I built the rule that stops in both: a node objects, whatever the clocks say, if it has served on a branch that no recovery has heard of. The nodes of the known issue then object.
+But 16 of some 340 other tests that I ran with it fail, 6 of the registry's and 10 scenes. In most, a node that the admins gave up stops the cluster when it returns, with right clocks, and rival admins can do that with each cold start of theirs. That breaks the promise that a stranger stops nothing, so I did not keep it.

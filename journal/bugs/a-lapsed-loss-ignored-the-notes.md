@@ -10,3 +10,5 @@
 Such a node may still give up a log that it can't read. It is then behind its note, and says so. If it kept trying, no accepted loss could end beside a failed disk.
 
 **Test.** `so_is_one_whose_accepted_loss_may_have_lapsed`.
+
+**The same mistake elsewhere.** The tester read that a former member passed on an old folder's view, whatever its note said. It is now silent too: `its_old_view_is_no_answer_if_its_note_has_more`.

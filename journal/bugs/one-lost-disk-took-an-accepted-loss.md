@@ -17,4 +17,4 @@
 
 **Cost.** One small message for each of the sequencer's syncs, with witnesses. It needs format 8.
 
-**Test.** `a_power_cut_that_takes_the_leaders_disk_needs_no_accepted_loss`.
+**Tests.** `a_carried_write_is_foretold_only_once_the_sequencers_disk_has_it` fails without the rule. The scene `a_power_cut_that_takes_the_leaders_disk_needs_no_accepted_loss` shows the plain recovery, but passes without the rule too.

@@ -13,7 +13,7 @@ cargo run --release -p kedge-models -- --steps without-RemoveAtHead   # print a 
 cargo run --release -p kedge-models -- --large --threads 6            # the large sizes: under an hour on 2 threads
 ```
 
-The models share no code with the product: they check the rules, not the implementation. The [architecture](architecture-in-detail.md#words), [registry](registry-in-detail.md) and [histories](rollbacks-in-detail.md) pages define their terms.
+Only `roll` and `whom` share code with the product: they call its [rule for the roll call](../a-model-of-the-roll-call.md). The others check the rules, not the implementation. The [architecture](architecture-in-detail.md#words), [registry](registry-in-detail.md) and [histories](rollbacks-in-detail.md) pages define their terms.
 As in the models' names, a *confirm* here is a quorum check.
 
 ## What is modelled
@@ -28,6 +28,7 @@ As in the models' names, a *confirm* here is a quorum check.
 | `witnesses` | Three witnesses and a replacement, claims that reach each separately, clones, disks that go back, plain recoveries, held orders to accept a loss, a change of admins | Nothing is served without an acknowledged write unless its loss was shown, given-up writes return only by name, former admins never rule again, a power cut needs no admin |
 | `genesis` | Rival claims, replaced claims, late views, wiping, the join window | One secret is served, the first members hold it, losers keep no other, joiners don't cost the majority |
 | `restore` | The registry's log, or every folder, restored from before the genesis; wiped nodes; `recover` | A client gets one secret's keys; no second genesis while a folder remembers; no node or recovery gives up the first secret |
+| `whom` | Joins, removals and their cancelling, minimums, revocations, excuses, witnesses' orders, uncommitted orders; cold starts, `--dead`, gaps and recoveries from any state that the registry has had | No roll call ends without a silent member that has a write |
 | `rotation` | Orders, sequencers that mint, crashes, a broken node, an unnoticed rollback, a recovery to any earlier view | A number stands for one seed; a seed in use is kept; a node that was revoked first does not know it |
 | `foundings` | Three nodes and a registry, each with any disk that it has ever had; recoveries by anyone who was ever an admin; writes, `admin set`s, revocations, and the disk keys that those make | Nothing is served beside a node that remembers more; no recovery chooses between histories; nodes and admins that were given up neither win nor stop anything; revocations stay; one whole disk is always enough |
 | `registry` | Raft with joint configurations, restart as a learner, cold starts, a minority rolled back or cloned | No commit is lost; a minority of hosts can't begin a cold start |
@@ -64,6 +65,21 @@ The test suite runs the cases that are not marked large.
 | `roll/five-nodes` | 5 nodes, 2 events, 1 cold start | 1,189,580 |
 | `roll/three-events` (large) | The same with 3 events | 13,503,420 |
 | `roll/two-cold-starts` (large) | 5 nodes, 2 events, 2 cold starts | 4,200,737 |
+| `whom/once-alone` | 3 nodes with a minimum of 1, 3 orders, 2 blocks, 1 start | 24,543 |
+| `whom/shrinking` | 3 nodes, 2 orders, 4 blocks, 2 starts | 147,202 |
+| `whom/growing` | 3 members, 2 joiners, 1 order, 4 blocks, 1 start | 103,858 |
+| `whom/cancels` | 3 nodes, 2 orders, 2 blocks, 1 start | 5,375 |
+| `whom/recoveries` | 3 nodes, 4 orders, 3 blocks | 33,327 |
+| `whom/excused` | 3 nodes, 2 orders, 2 blocks, 1 start | 4,663 |
+| `whom/rivals` | 5 nodes in 2 regions, 2 orders, 2 blocks, 2 starts | 3,795 |
+| `whom/lifted` | The same with excuses and witnesses: 3 orders, 2 blocks, 1 start | 172,986 |
+| `whom/every-change` (large) | 3 members, 1 joiner, 2 orders, 3 blocks, 1 start | 802,340 |
+| `whom/five` (large) | 3 members, 2 joiners, 2 orders, 4 blocks, 1 start | 4,037,272 |
+| `whom/minimum-of-four` (large) | 4 members, 1 joiner, 2 orders, 2 blocks, 1 start | 274,189 |
+| `whom/two-regions` (large) | 5 nodes, any removals: 2 orders, 2 blocks, 2 starts | 903,848 |
+| `whom/three-regions` (large) | 5 nodes, 1 order, 3 blocks, 2 starts | 207,206 |
+| `whom/one-region-first` (large) | 2 members, 3 joiners, 1 order, 5 blocks, 1 start | 858,185 |
+| `whom/lifted-twice` (large) | As `lifted`, with 2 starts | 793,939 |
 | `witnesses/clones` | 2 writes, 1 cold start, cloned replicas | 39,854 |
 | `witnesses/recovery` | 2 writes, 1 cold start, 1 recovery | 32,927 |
 | `witnesses/two-starts` | 1 write, 2 cold starts, 1 recovery | 186,193 |
@@ -177,6 +193,13 @@ search is depth first.
 | `AwaitStoredWrites` | It waits for the stored writes of each that has answered | The same | 4 |
 | `KeepTheMinimumsMajority` | No removal leaves a smaller majority than the minimum's | The same | 5 |
 | `LowerMinimumIsStored` | A lower minimum counts once a majority knows of it | The same | 6 |
+| `NotesOutlastVolumes` | A node whose note has more than its folder gives no answer | The same | 5 |
+| `EndsAreUnsure` | A term's end that was only logged voids no stored write | The same | 4 |
+| `MinutesOutlastLeaders` | What a node has shown counts for the next leader too | The same | 7 |
+| `ExcusesLapse` | A start ends each removal's accepted loss | The same | 4 |
+| `DoubtEndsThePast` | A start for which no running members vouch ends the short cuts | The same | 7 |
+| `RivalsNeedTwoRegions` | A group that has declared replicas dead begins with members of two regions | The same | 4 |
+| `DeadEndsThePast` | And has no short cuts | The same | 6 |
 | `NoTwins` | The guarantee excludes a key node that is booted twice | The same | 4 |
 | `OnlyMembersOfThatMoment` | It excludes nodes that joined later | A write that such a node has is lost | 6 |
 | `AnswerOnceWitnessed` | A write is answered only once the witnesses have it | A rollback loses it unnoticed | 14 |
@@ -291,7 +314,7 @@ The counterexamples of `foundings` come from random runs, and have at most 7 rou
 - The models check safety only, and only at these sizes.
 - `foundings` makes a recovery one step, and has no unanchored blocks, held orders or restorations. [The simulator](simulator.md#rounds-of-rollbacks) has those.
 - `opening` takes TLS as sound, makes each flight one message, and has no login.
-- `roll` makes a cold start one step, and has no recovery, revocation or cancelled removal.
+- `roll` makes a cold start one step, and has no recovery, revocation or cancelled removal. `whom` has those, and [its own limits](../a-model-of-the-roll-call.md#not-modelled).
 - `witnesses` has one log for all replicas, and so no terms. Its key nodes show a recovery one state. No case has both a replacement and a change of admins.
 - `dropping` saves a node's view with each block. A real node saves it a moment later, so a crash can hide the newest joiner from a recovery.
 - But for `rotation`, `foundings`, `dropping` and `witnesses`, they leave out leases, nodes' revocation, regions, checkpoints, `recover`, and an admin answering for a dead slot.

@@ -35,6 +35,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [`status` advised away the last whole disks](../bugs/status-advised-away-the-last-whole-disks.md) | 0.8.0 | current |
 | [Replicas that were declared dead run on with most members](../bugs/replicas-that-were-declared-dead-run-on.md) | 0.8.0 | current |
 | [One lost disk took an accepted loss](../bugs/one-lost-disk-took-an-accepted-loss.md) | 0.8.0 | current |
+| [Old replicas advised a needless loss](../bugs/old-replicas-advised-a-needless-loss.md) | 0.8.0 | current |
 | [Old disks had other members, and another minimum](../bugs/old-disks-had-other-members.md) | 0.8.0 | current |
 | [Late news spoilt a plain recovery](../bugs/late-news-spoilt-a-plain-recovery.md) | 0.8.0 | current |
 | [Former admins took the witnesses away](../bugs/former-admins-took-the-witnesses-away.md) | 0.8.0 | current |

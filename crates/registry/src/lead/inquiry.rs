@@ -45,7 +45,7 @@ const MUSTER: Duration = Duration::from_secs(1);
 /// The replica that took an order repeats it many times a second.
 const LAPSES_AFTER: Duration = Duration::from_secs(2);
 
-const TWO_HISTORIES: &str = "the key nodes have served more than one history, and only one can go on: find out who restored the disks";
+const TWO_HISTORIES: &str = "the servers' disks have more than one history, and only one can go on: find out who restored the disks";
 
 pub(super) struct Inquiry {
     pub attempt: Nonce,

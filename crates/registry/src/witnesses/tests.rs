@@ -156,6 +156,22 @@ fn no_write_is_foretold_past_a_proposal_that_changes_the_rest_of_the_note() {
 }
 
 #[test]
+fn a_carried_write_is_foretold_only_once_the_sequencers_disk_has_it() {
+    let (_, state) = admitted();
+    let at = |index| Position { term: TERM, index };
+    let mut written = state.witnessed.written.unwrap();
+    (written.version, written.block.term) = (1, 7);
+    written.block.head.height = 20;
+    for (synced, is_told) in [((7, 19), false), ((8, 20), false), ((7, 20), true)] {
+        let mut forecast = Forecast::default();
+        forecast.note_block(&state, written, true);
+        forecast.follow(Some(at(11)), at(10));
+        forecast.note_synced(synced.0, synced.1);
+        assert_eq!(forecast.through(at(11)).is_some(), is_told, "{synced:?}");
+    }
+}
+
+#[test]
 fn a_change_needs_two_of_each_list() {
     let list = |numbers: [u8; 3]| {
         let address = String::from("host:1");

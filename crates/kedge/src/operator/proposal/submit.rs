@@ -10,6 +10,7 @@ use anyhow::{Result, bail, ensure};
 use kedge_core::{
     custody::CustodyChange,
     error::{Code, Error},
+    format::Format,
     ids::{Hash, NodeId, Nonce},
     roots::RootChange,
     trust::Endorsed,
@@ -56,8 +57,8 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
         let (made, report) = await_rotation(&registry, operator, order.statement.hash(), &status)?;
         return once_saved(vec![at(epoch, None), at(made, None)], report);
     }
-    if let Action::Custody(CustodyChange::Roots(_)) = action {
-        // So that `app issue` knows that `client-ca.key` is retired.
+    if let Action::Custody(CustodyChange::Roots(_)) | Action::RaiseFormat(_) = action {
+        // So that `app issue` knows that `client-ca.key` is retired, and `recover` knows of the raise.
         registry.status(operator)?;
     }
     let shown = match action {
@@ -105,10 +106,14 @@ pub(super) fn submit_recovery(
 ) -> Result<Report> {
     let registry = Registry::connect(operator)?;
     let call = logbook.call_to_recover(order.clone());
-    let epoch = match registry
-        .recover(recover.challenge, call)
-        .map_err(anyhow::Error::downcast::<Loss>)
+    let outcome = registry.recover(recover.challenge, call);
+    if outcome.is_err()
+        && let Ok(status) = registry.any_status()
+        && let Some(advice) = upgrade_first(recover.known.format, status.view.format)
     {
+        eprintln!("kedge: {advice}");
+    }
+    let epoch = match outcome.map_err(anyhow::Error::downcast::<Loss>) {
         Ok(epoch) => epoch,
         Err(Ok(loss)) => return agree(operator, &registry, recover, loss),
         Err(Err(error)) => return Err(error),
@@ -121,6 +126,16 @@ pub(super) fn submit_recovery(
          served, start the key nodes that have their disks, and run `kedge recover` again"
     );
     Ok(recovered::report(recover, &status, epoch))
+}
+
+/// A replica of an earlier release takes a key node that it can't read for a silent one.
+fn upgrade_first(known: Format, of_the_registry: Format) -> Option<String> {
+    (of_the_registry < known).then(|| {
+        format!(
+            "the cluster had format {known}, and the replicas are back at {of_the_registry}. If their release went back too, \
+             they can't read the key nodes: upgrade them, and run `kedge recover` again, before you accept any loss."
+        )
+    })
 }
 
 fn agree(
@@ -296,4 +311,15 @@ pub fn propose_recovery(
     let order = logbook.recovery(recover, status, operator.trust(), &key, clock_ms()?, nonce);
     operator.note(|it| *it = logbook)?;
     propose(operator, Change::Order(order), None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replicas_from_before_a_raise_are_to_be_upgraded_before_any_loss() {
+        assert!(upgrade_first(Format::V8, Format::V6).is_some_and(|it| it.contains("upgrade")));
+        assert_eq!(upgrade_first(Format::V8, Format::V8), None);
+    }
 }

@@ -84,8 +84,9 @@ impl Review<'_> {
     /// One that was let back would show a later view, or the proof of one. A revoked node can show no more than that.
     fn has_stayed_out(&self, node: &NodeId, choice: &Choice, tip: &Header) -> bool {
         let witnesses = &self.inquiry.witnesses;
-        let disk = (self.panel.witnesses.get(node)).and_then(|it| it.disk.as_ref());
-        if disk.is_some() {
+        let fenced = self.panel.witnesses.get(node);
+        // † A folder that is behind its note may have only an earlier view.
+        if fenced.is_some_and(|it| it.disk.is_some() || it.noted.is_some()) {
             return self.answer_of(node, choice, tip).is_some();
         }
         let mut shown = witnesses.views_shown_by(node).peekable();

@@ -131,6 +131,18 @@ fn a_member_of_the_registrys_own_view_may_have_been_let_back() {
 }
 
 #[test]
+fn its_old_view_is_no_answer_if_its_note_has_more() {
+    let (mut world, [first, mut second]) = let_back(Format::NEWEST, false);
+    second.registry = first.registry;
+    let noted = world.view().mark();
+    world.script(3..4, |it| (it.opens, it.noted) = (false, Some(noted)));
+    let order = recover_from(&mut world, &second, 0..4);
+    stays_pending(&mut world, &order, "asks for its volume");
+    world.nodes[3].script.noted = None;
+    await_done(&mut world, &order);
+}
+
+#[test]
 fn so_may_one_that_the_nodes_know_as_revoked() {
     let (mut world, [first, mut second]) = let_back(Format::NEWEST, true);
     second.registry = first.registry;

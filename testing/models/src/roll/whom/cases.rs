@@ -57,7 +57,12 @@ pub fn cases() -> Vec<Case> {
         minimum: 4,
         ..size("aaaaa", 4, changes, [2, 2, 1])
     };
+    let once_alone = Size {
+        minimum: 1,
+        ..size("aaa", 3, recoveries, [3, 2, 1])
+    };
     vec![
+        quick("once-alone", once_alone, &[]),
         quick("shrinking", SHRINKING, &[SPARED]),
         quick("growing", size("aaaaa", 3, growth, [1, 4, 1]), &[SPARED]),
         quick("cancels", CANCELS, &[SPARED]),

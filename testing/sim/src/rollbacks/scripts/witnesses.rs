@@ -256,7 +256,7 @@ fn a_power_cut_that_takes_the_leaders_disk_needs_no_accepted_loss() -> Checked {
         let delays = Vec::from_iter(world.machines.iter().map(|it| it.disk_delay));
         let is_quick = |it: &usize| *it == leader || (*it == sequencer && is_sequencer_quick);
         for machine in (0..delays.len()).filter(|it| !is_quick(it)) {
-            world.machines[machine].disk_delay = SECOND;
+            world.machines[machine].disk_delay = 100_000 * SECOND;
         }
         let put = stage.put();
         stage
@@ -317,9 +317,12 @@ fn without_witnesses_it_objects_with_a_later_order() -> Checked {
         Action::Revoke(Revocation::Instance(app(0), "thief".into())),
     )?;
     stage.pass(2 * SECOND)?;
-    stage.strike_as(before, "bbb rro");
-    stage.pass(2 * SECOND)?;
-    stage.order_recovery(stage.office.present, Recover::default())?;
+    // No block may follow the cold start, or the recovery would go on from another branch.
+    for letters in ["bbb ooo", "... rro"] {
+        stage.strike_as(before, letters);
+        stage.pass(2 * SECOND)?;
+        stage.order_recovery(stage.office.present, Recover::default())?;
+    }
     assert_eq!(stage.count(PLAIN), 1);
     stage.strike_as(0, "... ..r");
     stage.pass(3 * SECOND)?;
