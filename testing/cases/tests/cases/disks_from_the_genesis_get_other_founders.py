@@ -276,6 +276,7 @@ def words(cluster, *args, seconds=40):
                     *args,
                 ]
             ],
+            check=False,
             capture_output=True,
             text=True,
             timeout=seconds,
