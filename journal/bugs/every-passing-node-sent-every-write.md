@@ -19,7 +19,7 @@ An empty record now and then tells the next boot how far this one had got, or th
 
 ## Cost
 A write's record has fewer copies: one for each permanent node. While writes go on, a passing node asks its steward four times a second.
-Such a trail's versions have holes, so one that is read late can make a hole seem a gap. The export therefore waits 2 s, and reads the members again, before it reports versions without a record. `audit verify` does not, so run it again if a node has left meanwhile.
+Such a trail's versions have holes, so one that is read late can make a hole seem a gap. The export therefore waits 2 s, and reads the members again, before it reports versions without a record. `audit verify` reports no hole that begins just where the running nodes' trails end, since those have yet to grow.
 
 ## Tests
 `withheld::tests`, `trail::a_trail_has_only_the_writes_that_its_steward_has_not_recorded`, and `autoscaled::a_leaver_hands_over_what_its_steward_has_lost…`.

@@ -22,4 +22,4 @@ At first silence doubled that wait too. A tester then showed that a node went ba
 A steward can hold 64 MiB of waiting offers, and as much that it is storing. On a disk that serves one sync at a time, a round still takes one for each sender. A machine's shutdown can wait ten minutes for a leaver that the majority needs.
 
 ## Tests
-`outbox::tests::one_bad_offer_fails_no_other_of_those_that_are_taken_together`, `a_steward_gets_only_what_it_lacks_in_several_pieces_at_once`, and `pace::tests`. The testers' scripts with 140 nodes and with 400 MB pass, and are too heavy to keep.
+`outbox::tests::one_bad_offer_fails_no_other_of_those_that_are_taken_together`, `a_steward_gets_only_what_it_lacks_in_several_pieces_at_once`, and `pace::tests`. The testers' scripts with 140 nodes and with 400 MB stay among the cases, and must pass when run on request.

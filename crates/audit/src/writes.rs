@@ -36,6 +36,13 @@ impl Writes {
         self.0.remove(version + 1..=u64::MAX);
     }
 
+    /// `version` is the last in the trails of running nodes. One that has left since they were read can have later ones.
+    pub fn forget_beyond_a_hole_after(&mut self, version: u64) {
+        if self.has(version) && !self.has(version + 1) {
+            self.forget_above(version);
+        }
+    }
+
     pub fn has(&self, version: u64) -> bool {
         self.0.contains(&version)
     }
@@ -64,6 +71,15 @@ mod tests {
     use kedge_core::audit::Verb;
 
     use super::*;
+
+    #[test]
+    fn a_hole_is_no_gap_yet_only_where_the_running_trails_end() {
+        for (running, gaps) in [(20, 1), (15, 2), (40, 2)] {
+            let mut writes = Writes([1..=5, 10..=20, 30..=40].into_iter().collect());
+            writes.forget_beyond_a_hole_after(running);
+            assert_eq!(writes.gaps().count(), gaps);
+        }
+    }
 
     #[test]
     fn a_trail_that_begins_with_a_write_of_no_version_accounts_for_no_earlier_ones() {

@@ -1,6 +1,7 @@
 """Runs each open bug's case on real processes, as a strict expected failure.
 
 A case exits with 1 and prints WRONG while its bug is there. Any other outcome fails its test.
+One that is marked as mended must pass.
 """
 
 import os
@@ -58,10 +59,12 @@ def results(request):
 def parameter(name):
     reason = CASES[name].get("on_request")
     marks = [pytest.mark.on_request(reason)] if reason else []
+    if CASES[name].get("is_mended"):
+        return pytest.param(name, id=f"mended_{name}", marks=marks)
+    marks.append(pytest.mark.xfail(strict=True, raises=BugIsThere))
     return pytest.param(name, id=f"known_issue_{name}", marks=marks)
 
 
-@pytest.mark.xfail(strict=True, raises=BugIsThere)
 @pytest.mark.parametrize("name", [parameter(it) for it in CASES])
 def test_case(results, name):
     result = results[name].result()

@@ -149,7 +149,7 @@ impl Trails {
         for trail in &mut trails {
             trail.keys = keyring.unlock(trail.node, &mut files)?;
         }
-        let mut kills = BTreeMap::new();
+        let (mut kills, mut running_version) = (BTreeMap::new(), None);
         let (mut chains, mut writes) = (Vec::new(), Writes::default());
         for Trail {
             node,
@@ -158,8 +158,12 @@ impl Trails {
             ended_ms,
         } in trails
         {
+            let mut last_versions = HashMap::new();
             let read = files.read(node, &keys, &heads, |entry| {
                 writes.note(&entry.record);
+                if let Event::Applied { through, .. } = entry.record.event {
+                    last_versions.insert(entry.chain, through);
+                }
                 each(entry, &policy);
             });
             let read = read.with_context(|| format!("cannot read the trail of node {node}"))?;
@@ -167,6 +171,9 @@ impl Trails {
                 .contains(&node)
                 .then_some(since_ms.max(status.stamp.time_ms)));
             let open = read.iter().filter(|it| !it.closed);
+            let running = (open.clone()).filter(|it| it.followed_ms.or(ended_ms).is_none());
+            let last = running.filter_map(|it| last_versions.get(&it.chain)).max();
+            running_version = running_version.max(last.copied());
             let ends = open.filter_map(|it| Some((it.chain, it.followed_ms.or(ended_ms)?)));
             kills.extend(ends.filter(|it| it.1 >= since_ms));
             let is_older = |it: &Chain| {
@@ -180,6 +187,9 @@ impl Trails {
                 }
                 chain
             }));
+        }
+        if let Some(version) = running_version {
+            writes.forget_beyond_a_hole_after(version);
         }
         let writes = self.nodes.is_empty().then_some(writes);
         Ok(Checked {
