@@ -397,8 +397,8 @@ fn a_node_that_no_steward_has_relieved_exits_with_1_although_it_stays_a_member()
     assert_eq!(stopped.code(), Some(1));
 }
 
-#[test]
-fn a_revoked_nodes_trail_that_an_emptied_registry_has_forgotten_is_a_gap() {
+/// A node serves a read, and gets this order. The registry then loses its disks. Returns that node's id, and an export.
+fn export_after_an_emptied_registry(order: &str) -> (Cluster, String, Vec<Value>) {
     let (mut cluster, mut lines) = (Cluster::with(&["--nodes", "4"]), Vec::new());
     let revoked = cluster.manifest.nodes[3].id.clone();
     read(&cluster.curl("demo", 3), "early");
@@ -406,7 +406,10 @@ fn a_revoked_nodes_trail_that_an_emptied_registry_has_forgotten_is_a_gap() {
         let verified = cluster.admin(&["audit", "verify", "--node", &revoked, "."]);
         verified.text().contains("its end is cut off")
     });
-    cluster.admin(&["node", "revoke", &revoked]).ok();
+    cluster.admin(&["node", order, &revoked]).ok();
+    if order == "remove" {
+        wait_until("it to be gone", || cluster.status()["margin"]["slots"] == 3);
+    }
     let replicas = cluster.manifest.registry.clone();
     replicas.iter().for_each(|it| cluster.kill(it));
     for replica in &replicas {
@@ -423,6 +426,18 @@ fn a_revoked_nodes_trail_that_an_emptied_registry_has_forgotten_is_a_gap() {
         reads(&lines).contains_key("early") || !nodes_of(&lines, "gap").is_empty(),
         "the export passes for whole"
     );
+    (cluster, revoked, lines)
+}
+
+#[test]
+#[should_panic(expected = "the export passes for whole")]
+fn known_issue_an_emptied_registry_forgets_a_removed_nodes_trail() {
+    export_after_an_emptied_registry("remove");
+}
+
+#[test]
+fn a_revoked_nodes_trail_that_an_emptied_registry_has_forgotten_is_a_gap() {
+    let (cluster, revoked, mut lines) = export_after_an_emptied_registry("revoke");
     // Once, and not for a machine that this registry knows never to have joined.
     let unlisted = ["node", "revoke", "--unlisted", &"ab".repeat(16)];
     cluster.admin(&unlisted).ok();

@@ -98,6 +98,12 @@ enum Step {
     NoSteward,
 }
 
+impl Known {
+    fn doubted_since(&self, now: Instant) -> Option<Instant> {
+        (self.failed_at).filter(|it| now - *it < DOUBTED_FOR || self.unheard_since.is_some())
+    }
+}
+
 impl Sender {
     pub fn new(
         own: &Steward,
@@ -280,8 +286,7 @@ impl Sender {
             let known = self.stewards.get(&process.id).copied().unwrap_or_default();
             let is_passing = known.is_passing || slot.issuer.is_some();
             let rank = (
-                (known.failed_at)
-                    .filter(|it| it.elapsed() < DOUBTED_FOR || known.unheard_since.is_some()),
+                known.doubted_since(Instant::now()),
                 (is_passing, is_passing && is_spare(view, seat)),
                 slot.region != self.region,
                 Hash::of("kedge steward", &(me, slot.node)),
@@ -420,4 +425,24 @@ fn in_offers(pieces: Vec<Piece>, most_bytes: u64) -> Vec<Vec<Piece>> {
     }
     offers.push(last);
     offers
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_steward_that_was_silent_comes_last_until_it_has_answered() {
+        let failed_at = Some(Instant::now());
+        let later = Instant::now() + 10 * DOUBTED_FOR;
+        for (unheard_since, doubted) in [(failed_at, failed_at), (None, None)] {
+            let known = Known {
+                failed_at,
+                unheard_since,
+                ..Known::default()
+            };
+            assert_eq!(known.doubted_since(Instant::now()), failed_at);
+            assert_eq!(known.doubted_since(later), doubted);
+        }
+    }
 }
