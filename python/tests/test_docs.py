@@ -1,6 +1,7 @@
 """The manual's links lead somewhere, its index lists every page, and its known issues are those that have tests."""
 
 import re
+import tomllib
 
 import pytest
 from conftest import ROOT
@@ -49,7 +50,8 @@ def test_known_issues_and_their_tests_match():
     patterns += [f"testing/*/{it}/**/*.rs" for it in ("src", "tests")]
     source = "".join(file.read_text() for it in patterns for file in ROOT.glob(it))
     tests = re.findall(r"(?:fn |def test_)known_issue_(\w+)", source)
-    tests += [it.stem for it in ROOT.glob("testing/cases/tests/cases/*.py")]
+    cases = tomllib.loads((ROOT / "testing/cases/tests/cases.toml").read_text())
+    tests += [name for name, it in cases.items() if not it.get("is_mended")]
     without_a_row = [it for it in tests if not it.startswith(tuple(named))]
     without_a_test = [it for it in named if not any(t.startswith(it) for t in tests)]
     assert tests and (without_a_row, without_a_test) == ([], [])
