@@ -171,7 +171,7 @@ fn no_other_certifier_of_its_app_can_make_a_keeper() {
         if !scene.binds {
             continue;
         }
-        [visitor, later, job, admin]
+        [visitor, later, job, admin, other]
             .into_iter()
             .for_each(|it| scene.certify(it));
         scene.add(prod());
