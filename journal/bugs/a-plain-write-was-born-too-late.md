@@ -16,6 +16,8 @@
 
 **Cost.** Format 8, and two headers. A direct client that has not written for 10 s asks for the status first, which is one round trip to its node. A write that goes back to a value of the last 10 s can take a second attempt.
 
+**A client that has moved.** A tester found that Python noted a write in doubt under its former app, if only its certificate had told of the move. It now asks for its app before the first write with each certificate. `derive_many` and `keys.names` also stay in one app.
+
 **The other late repeat.** One with a key and no `Date` still applies once that key is forgotten. [No bounded memory can prevent that](held-write-without-a-date.md). If it has a `Kedge-Height`, a key node now refuses it as too old.
 
 **Tests.** `test_a_new_clients_repeat_stops_it_too`, `test_a_write_that_is_taken_for_a_held_one_is_sent_anew` and `a_plain_write_that_tells_its_birth_undoes_nothing_after_its_repeat`.

@@ -25,8 +25,11 @@ def held(client, call):
 
     def deliver():
         server, request = caught[0]
-        with suppress(kedge.Conflict, kedge.Unavailable):
-            client._transport._attempt(server, client._transport._limit(5), request)
+        try:
+            with suppress(kedge.Conflict):
+                client._transport._attempt(server, client._transport._limit(5), request)
+        except kedge.Unavailable as error:
+            assert "overtaken" in str(error)
 
     return deliver
 

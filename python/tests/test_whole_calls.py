@@ -191,6 +191,34 @@ def test_a_node_derives_no_key_that_is_meant_for_another_app(direct):
         derive("other")
 
 
+def test_the_keys_of_one_call_are_one_apps(mover, monkeypatch):
+    client, move = mover
+    after_the_first(monkeypatch, "/v1/derive/batch", move)
+    with pytest.raises(kedge.Forbidden):
+        client.derive_many([kedge.Derivation("k")] * 1001)
+
+
+@pytest.mark.parametrize("mover", ["direct"], indirect=True)
+def test_a_write_in_doubt_is_the_present_certificates(mover, folder, monkeypatch):
+    client, move = mover
+    client.put(folder, "warm")
+    move()
+    client._transport.app = "demo"
+    attempt = Transport._attempt
+
+    def lose_writes(self, server, limit, request):
+        if request.method == "PUT":
+            raise kedge.OutcomeUnknown("it is held")
+        return attempt(self, server, limit, request)
+
+    monkeypatch.setattr(Transport, "_attempt", lose_writes)
+    monkeypatch.setattr(client._transport, "_timeout", 0)
+    with pytest.raises(kedge.OutcomeUnknown):
+        client.put(folder, "first")
+    [doubts] = client._writer._doubts.values()
+    assert list(doubts.values()) == [f"app-{folder}"]
+
+
 def test_the_pages_of_a_read_are_one_apps(mover, folder, monkeypatch):
     client, move = mover
     for number in range(20):

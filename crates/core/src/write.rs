@@ -233,6 +233,11 @@ pub struct Birth {
 }
 
 impl WriteId {
+    /// Whether it may be another write's repeat, whether or not it has one of its own.
+    pub fn may_repeat(&self) -> bool {
+        self.may_be_repeated || self.call.is_some()
+    }
+
     /// A nonce that starts with these bytes goes on with the writer's clock, in seconds.
     const TIMED: [u8; 5] = *b"\xffTime";
     /// One that starts with these has a byte for that date's age before it.

@@ -554,4 +554,10 @@ fn a_plain_write_that_tells_its_birth_undoes_nothing_after_its_repeat() {
     assert_eq!([put("old").status, put("new").status], [200; 2]);
     assert_eq!(put("old").status, 429);
     assert_eq!(node.get("db").ok(), "new");
+
+    // A repeat need not tell its own.
+    ["first", "later"]
+        .iter()
+        .for_each(|it| drop(node.put("db", it).ok()));
+    assert_eq!(put("first").status, 429);
 }

@@ -199,9 +199,12 @@ class Client:
 
     def derive_many(self, derivations: Iterable[Derivation]) -> list[bytes]:
         requests, keys = [vars(derivation) for derivation in derivations], []
+        app = App()
         for start in range(0, len(requests), _MAX_BATCH):
             batch = {"requests": requests[start : start + _MAX_BATCH]}
-            keys += self._json("POST", "/v1/derive/batch", batch, start > 0)["keys"]
+            keys += self._json("POST", "/v1/derive/batch", batch, start > 0, app)[
+                "keys"
+            ]
         return [base64.b64decode(key["key"]) for key in keys]
 
     def get(

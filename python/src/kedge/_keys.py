@@ -8,6 +8,7 @@ from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 from ._errors import KedgeError, parse_error
+from ._transport import App
 
 Op = Literal[
     "encrypt",
@@ -66,7 +67,7 @@ class Keys:
 
     def __init__(
         self,
-        ask: Callable[[str, str, object], Any],
+        ask: Callable[..., Any],
         write: Callable[[str, object], Any],
     ) -> None:
         self._ask, self._write = ask, write
@@ -107,9 +108,9 @@ class Keys:
         return dict(self._ask("GET", "/v1/jwks/" + quote(name, safe=""), None))
 
     def names(self, prefix: str = "") -> Sequence[str]:
-        names, query = [], {"prefix": prefix}
+        names, query, app = [], {"prefix": prefix}, App()
         while True:
-            page = self._ask("GET", "/v1/keys?" + urlencode(query), None)
+            page = self._ask("GET", "/v1/keys?" + urlencode(query), app=app)
             names += page["keys"]
             if page["next"] is None:
                 return names

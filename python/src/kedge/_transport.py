@@ -136,6 +136,8 @@ class Transport:
         self._files = files
         # As the last answer named it. Empty at servers before release 0.6.0, which name none.
         self.app: str | None = None
+        # With which a write last asked for that.
+        self._asked_with: ssl.SSLContext | None = None
         # When a node last told the log's height, and the header that says it back. An agent tells none.
         self._birth: tuple[float, Mapping[str, str]] = (-math.inf, {})
         self._servers = Servers(urls)
@@ -187,7 +189,11 @@ class Transport:
         def attempt(server: Server, limit: Limit) -> Answer:
             nonlocal app, in_doubt
             is_stale = time.monotonic() > self._birth[0] + _BIRTH_LASTS
-            if app is None or (self.is_direct and is_stale):
+            # The first attempt names no app, so it goes to the present certificate's.
+            if not in_doubt and (tls := self._certificate()) is not self._asked_with:
+                app = self.app = self._app_at(server, limit)
+                self._asked_with = tls
+            elif app is None or (self.is_direct and is_stale):
                 present = self._app_at(server, limit)
                 if app is None:
                     app = self.app = present

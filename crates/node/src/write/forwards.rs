@@ -145,8 +145,10 @@ impl Forwards {
 
     /// `height` is anchored.
     pub fn add(&mut self, new: NewWrite, room: Room, height: u64, cx: &mut Context) {
-        let id = (new.id).unwrap_or_else(|| {
-            WriteId::new(height, new.write.clock_ms, &mut cx.rng).attempted_at(new.write.attempt_ms)
+        let id = (new.id).unwrap_or_else(|| WriteId {
+            call: new.write.call,
+            ..WriteId::new(height, new.write.clock_ms, &mut cx.rng)
+                .attempted_at(new.write.attempt_ms)
         });
         let job = ClientWrite {
             caller: new.caller,
@@ -261,8 +263,11 @@ impl Forwards {
                     result = Err(Error::new(Code::OutcomeUnknown, why));
                 } else if receipt.outcome == Outcome::IdTooOld && waiting.own_id {
                     waiting.renewed_in = Some(block.header().term);
-                    job.id = WriteId::new(block.head().height, job.id.clock_ms(), &mut cx.rng)
-                        .attempted_at(job.id.attempt_ms());
+                    job.id = WriteId {
+                        call: job.id.call,
+                        ..WriteId::new(block.head().height, job.id.clock_ms(), &mut cx.rng)
+                            .attempted_at(job.id.attempt_ms())
+                    };
                     self.unsent.push(receipt.ticket);
                     continue;
                 }

@@ -23,6 +23,8 @@ pub struct TakenWrite {
     pub clock_ms: Option<u64>,
     /// For [`kedge_core::write::WriteId::attempted_at`].
     pub attempt_ms: Option<u64>,
+    /// Its [intent](Write::intent), by which it stops a held write that it repeats. It needs format 8.
+    pub call: Option<[u8; 16]>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,6 +47,7 @@ impl TakenWrite {
             write,
             clock_ms: None,
             attempt_ms: None,
+            call: None,
         })
     }
 

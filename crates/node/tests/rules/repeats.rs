@@ -395,3 +395,56 @@ fn a_write_that_comes_back_too_late_undoes_nothing() {
         .unwrap();
     assert_eq!(scene.deliver(held), Outcome::Overtaken);
 }
+
+#[test]
+fn a_held_write_undoes_no_later_lifetime_of_the_same_value() {
+    let single = |ttl_seconds| {
+        always(
+            "db",
+            Action::Put {
+                value: "same".into(),
+                ttl_seconds,
+            },
+        )
+    };
+    let batch = |ttl_seconds| {
+        Write::batch(vec![Part {
+            ttl_seconds,
+            ..Part::put("db", "same")
+        }])
+    };
+    for write in [single, batch] {
+        for (late, next) in [(Some(600), None), (None, Some(600))] {
+            let mut scene = Scene::new();
+            let held = scene.told(&write(late), None);
+            for it in [late, next] {
+                scene
+                    .deliver(scene.told(&write(it), None))
+                    .into_result()
+                    .unwrap();
+            }
+            assert_eq!(scene.deliver(held), Outcome::Overtaken);
+        }
+    }
+}
+
+#[test]
+fn a_repeat_that_tells_no_intent_stops_an_attempt_that_told_it() {
+    let mut scene = Scene::new();
+    let held = scene.told(&put("old"), None);
+    scene.send(&put("old"));
+    scene.write(put("new"));
+    assert_eq!(scene.deliver(held), Outcome::Overtaken);
+}
+
+#[test]
+#[should_panic(expected = "overtaken again")]
+fn known_issue_a_write_that_takes_over_half_a_second_to_come_back_gets_no_turn() {
+    let mut scene = with_overtaken(&[Some(1)]);
+    let far = scene.told(&lock(), Some(1));
+    scene.arrive(0, scene.told(&lock(), None));
+    (0..6).for_each(|_| drop(scene.decided_soon()));
+    scene.arrive(0, scene.told(&always("db", Action::Delete), None));
+    scene.decided_soon();
+    assert!(scene.deliver(far) != Outcome::Overtaken, "overtaken again");
+}

@@ -93,10 +93,14 @@ impl Client {
         } = *unsent.take().expect("it is sent once");
         let attempt_ms = call.stamp.map(|seconds| 1000 * u64::from(seconds));
         // † Born only now, one that the network has held would seem to be later than its repeat.
-        let told = birth.filter(|_| self.birth_height().is_some());
+        let is_marked = id.is_none() && self.birth_height().is_some();
+        let (told, intent) = (
+            birth.filter(|_| is_marked),
+            is_marked.then(|| write.intent()).flatten(),
+        );
         let id = id.or(told.map(|Birth { height, series }| WriteId {
             may_be_repeated: true,
-            call: write.intent(),
+            call: intent,
             series,
             ..WriteId::new(height, clock_ms, &mut rand::rng()).attempted_at(attempt_ms)
         }));
@@ -105,7 +109,7 @@ impl Client {
             write.bring(generated);
         }
         write.clock_ms = clock_ms;
-        write.attempt_ms = attempt_ms;
+        (write.attempt_ms, write.call) = (attempt_ms, intent);
         let caller = self.caller.clone();
         let forward = Forward {
             write,

@@ -224,7 +224,7 @@ impl Draft {
                     None => return self.keep(forwarded),
                 },
             };
-            if earlier.is_none() && job.id.may_be_repeated {
+            if earlier.is_none() && job.id.may_repeat() {
                 self.note_repeatable((job, app_id), &receipt, version, facts);
             }
         }

@@ -8,7 +8,7 @@ use kedge_core::{
     audit::Verb,
     ids::{AppId, Hash},
     log::Key,
-    write::{Condition, Outcome, Receipt, Write},
+    write::{Action, Condition, Outcome, Receipt, Write},
 };
 
 use super::{DigestKey, Draft, Facts};
@@ -29,6 +29,8 @@ struct Last {
     version: u64,
     /// An earlier decision at this height was followed by a change, which no such request has undone.
     undone_at: u64,
+    /// Of the last that applied, in this term. See [`lifetimes_of`].
+    lifetimes: Option<u64>,
 }
 
 impl Repeats {
@@ -57,7 +59,7 @@ fn counts(receipt: &Receipt) -> bool {
 
 /// For [`Receipt::request`].
 pub(super) fn request_of(job: &ClientWrite, app: AppId, key: &DigestKey) -> [u8; 16] {
-    match job.id.may_be_repeated {
+    match job.id.may_repeat() {
         true => mark_of(job, job.id.call, app, key),
         false => job.hashed.request_hash,
     }
@@ -79,6 +81,21 @@ fn mark_of(job: &ClientWrite, call: Option<[u8; 16]>, app: AppId, key: &DigestKe
     request
 }
 
+/// Stands for the lifetimes that it sets, which its intent leaves out.
+fn lifetimes_of(job: &ClientWrite) -> u64 {
+    match &job.hashed.write.action {
+        Action::Put { ttl_seconds, .. } => ttl_seconds.map_or(0, u64::from),
+        Action::Batch(parts) => {
+            let ending = parts
+                .iter()
+                .filter_map(|it| Some((&it.name, it.ttl_seconds?)));
+            let each = ending.map(|it| Hash::of("kedge lifetime", &it).truncated());
+            each.fold(0, |all, it| all ^ u64::from_le_bytes(it))
+        }
+        _ => 0,
+    }
+}
+
 fn key_of(app: AppId, (verb, name): (Verb, &str)) -> Key {
     match verb {
         Verb::Key(_) => Key::named(app, name),
@@ -98,17 +115,18 @@ impl Draft {
         if !job.id.may_be_repeated {
             return false;
         }
-        // † An agent of 0.7.0 tells no intent, and may be upgraded before the repeat.
-        let untold = job.id.call.is_none().then(|| job.hashed.write.intent());
-        let untold = (untold.flatten()).map(|it| mark_of(job, Some(it), app, &self.digest_key));
-        let requests = [receipt.request].into_iter().chain(untold);
-        requests
-            .filter_map(|it| self.repeats.0.get(&it))
-            .any(|last| {
-                last.undone_at > job.id.birth
-                    || (last.height > job.id.birth && self.has_changed_since(last, job, app, facts))
-            })
-            && !self.follows_last_change(job, app, facts)
+        // † An agent of 0.7.0 tells no intent, and may be upgraded before the repeat, or serve beside one that is.
+        let other_call = job.id.call.is_none().then(|| job.hashed.write.intent());
+        [
+            receipt.request,
+            mark_of(job, other_call.flatten(), app, &self.digest_key),
+        ]
+        .into_iter()
+        .filter_map(|it| self.repeats.0.get(&it))
+        .any(|last| {
+            last.undone_at > job.id.birth
+                || (last.height > job.id.birth && self.has_changed_since(last, job, app, facts))
+        }) && !self.follows_last_change(job, app, facts)
     }
 
     /// Whether it would overtake one that is on its way back. One that is overtaken itself must first come back too.
@@ -149,18 +167,19 @@ impl Draft {
             return;
         }
         let has_applied = receipt.outcome.into_result().is_ok() && self.header.version > version;
-        let undone_at = match self.repeats.0.get(&receipt.request) {
+        let (undone_at, lifetimes) = match self.repeats.0.get(&receipt.request) {
             // † One that is refused, or answered from memory, has not put the value back.
             Some(last) if !has_applied => match self.has_changed_since(last, job, app, facts) {
-                true => last.height,
-                false => last.undone_at,
+                true => (last.height, last.lifetimes),
+                false => (last.undone_at, last.lifetimes),
             },
-            _ => 0,
+            _ => (0, has_applied.then(|| lifetimes_of(job))),
         };
         let last = Last {
             height: self.header.height + 1,
             version: self.header.version,
             undone_at,
+            lifetimes,
         };
         self.repeats.0.insert(receipt.request, last);
     }
@@ -172,12 +191,15 @@ impl Draft {
         app: AppId,
         facts: &Facts<'_>,
     ) -> bool {
-        Verb::each(&job.hashed.write).any(|(verb, name)| {
-            match self.record(&key_of(app, (verb, name)), facts) {
-                // † Its caller has been answered by the repeat, and has gone on.
-                Some(record) => record.version > last.version,
-                None => verb != Verb::Delete,
-            }
-        })
+        // † The same value for another time is a later write too.
+        let would_change_lifetimes = last.lifetimes.is_some_and(|it| it != lifetimes_of(job));
+        would_change_lifetimes
+            || Verb::each(&job.hashed.write).any(|(verb, name)| {
+                match self.record(&key_of(app, (verb, name)), facts) {
+                    // † Its caller has been answered by the repeat, and has gone on.
+                    Some(record) => record.version > last.version,
+                    None => verb != Verb::Delete,
+                }
+            })
     }
 }
