@@ -188,7 +188,7 @@ impl Registry {
             && !self.is_delegated(from, session, &call)
             && !self.repeats_own_order(from, session, &call)
         {
-            return Err(self.worded(Denial::NoAdmin));
+            return Err(Worded::no_admin());
         }
         let insists = matches!(call, Call::Insist(_));
         let (endorsed, rosters) = match call {
@@ -361,7 +361,7 @@ impl Registry {
         let is_late = self.now() >= call.until;
         // A replica that was held back has taken the call by an old state.
         if is_confirmed && !self.is_still_entitled(call) {
-            return Some(now(Answer::Refused(self.worded(Denial::NoAdmin))));
+            return Some(now(Answer::Refused(Worded::no_admin())));
         }
         if is_confirmed && self.acts_before_office(call) {
             return Some(now(Answer::Refused(NOT_IN_OFFICE.into())));

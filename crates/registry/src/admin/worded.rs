@@ -41,6 +41,11 @@ impl Worded<Obstacle> {
 }
 
 impl Worded<Denial> {
+    /// In words alone at every format, since delegates get it too, whose commands are upgraded after the raise.
+    pub fn no_admin() -> Self {
+        Denial::NoAdmin.to_string().into()
+    }
+
     /// `None` if it is only for people.
     pub fn denial(&self) -> Option<Denial> {
         (self.meaning.as_deref().cloned()).or_else(|| sentences::denial(self))
@@ -121,6 +126,12 @@ mod tests {
         }
         assert_eq!(Worded::from("a majority must answer").obstacle(), None);
         assert_eq!(Worded::from("it is too large").denial(), None);
+    }
+
+    #[test]
+    fn a_delegate_of_release_0_7_0_can_read_its_refusal() {
+        assert_eq!(Format::needed_by(&Worded::no_admin()), Format::BASE);
+        assert_eq!(Worded::no_admin().denial(), Some(Denial::NoAdmin));
     }
 
     #[test]

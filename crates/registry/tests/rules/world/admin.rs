@@ -17,7 +17,8 @@ const LINK: IncarnationId = IncarnationId([9; 32]);
 pub(super) fn check_meaning(answer: &Answer, format: Format) {
     let steers = match answer {
         Answer::Pending(why) => why.obstacle().is_some(),
-        Answer::Refused(why) => why.denial().is_some(),
+        // Delegates of release 0.7.0 must be able to read that one.
+        Answer::Refused(why) => why.denial().is_some_and(|it| it != Denial::NoAdmin),
         _ => return,
     };
     let has_meaning = Format::needed_by(answer) >= Format::V8;
