@@ -22,7 +22,11 @@ The log may not say, since a replica has only some 5,000 records at hand, and a 
 | Let the order for the raise carry the bonds | It is a new order at format 7, and a recovery raises with none |
 | All who could have issued it are *presumed*, and each only until it issues that name again | Built. It keeps what format 7 allowed, and nothing more |
 
+Nothing is noted while the kept CA is revoked, so its return ends each presumption.
+
 If the whole log shows that nobody has issued a newly named keeper, the first to do so is its certifier, so either order of the two steps works.
+
+A tester then got in three more ways. Under a pattern, a certifier that the log had superseded stayed presumed. A proposal's bond missed a certificate from while it waited. And a restored cluster's short log passed for the whole. So a bond now catches up with the log when its order passes, and no log is whole after a restore or a recovery.
 
 `delegate remove` takes an unknown key after a recovery, as it did after a restore. Taking one always would turn each typo into a dismissal. So after a rollback that nobody noticed, add the key first.
 

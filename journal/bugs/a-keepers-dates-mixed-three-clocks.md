@@ -25,6 +25,16 @@ The registry remembers the admins' last set, and 32 others. For the first order 
 
 A keeper's word on unchanged keys now goes into the registry's state, and into no view. [Noting it in the view](an-undated-key-set-let-an-older-file-in.md) made a record, and ended waiting proposals. A running keeper's repeats are not noted, or each could bar a `publish` by hand that was on its way.
 
+A tester and a reviewer found these in that fix.
+
+| Gap | Mend |
+|---|---|
+| A new bond had no date, so a cached copy undid the order that named the keeper, or came in at the raise | It begins at its listing's date |
+| A restore lost a keeper's word on the admins' keys | The first after an order goes into the view |
+| A file by hand did not outlast a source that was never heard | The keeper's clock then stands in |
+| A fast source's dates were all cut to now | They may lead by a day |
+| A cache that tells no `Age` passed for current | Its `Date` counts, unless that keeps pace between two fetches, as a slow clock's does. So without `--follow`, a slow source still seems old |
+
 | Not chosen | Why |
 |---|---|
 | Never list a withdrawn key again | One stale copy that lacks the new key would bar that for good |

@@ -28,6 +28,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | Entry | Release | Status |
 |---|---|---|
 | [The witnesses demanded admins whom no server knew](../bugs/witnesses-demanded-admins-whom-nobody-knew.md) | 0.8.0 | current |
+| [Two refusals that misled](../bugs/two-refusals-that-misled.md) | 0.8.0 | current |
 | [Two recoveries shared their tokens and proposals](../bugs/two-recoveries-shared-their-tokens.md) | 0.8.0 | current |
 | [Three short cuts that the model refuted](../bugs/three-short-cuts-that-the-model-refuted.md) | 0.8.0 | current |
 | [The last member to die objected](../bugs/the-last-member-to-die-objected.md) | 0.8.0 | current |

@@ -27,6 +27,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [The admin log lacked a team's new mapping](../bugs/the-log-lacked-a-teams-new-mapping.md) | 0.8.0 | current |
 | [One group kept a person from what another gave](../bugs/one-group-hid-what-another-gave.md) | 0.8.0 | current |
 | [New apps and roles met old mappings unannounced](../bugs/new-apps-and-roles-met-old-mappings.md) | 0.8.0 | current |
+| [Two lists grew until nobody could revoke](../bugs/lists-that-grew-until-nobody-could-revoke.md) | 0.8.0 | current |
 | [The listed keys drifted from the issuer's, beside a running keeper](../bugs/listed-keys-drifted-from-the-issuers.md) | 0.8.0 | current |
 | [Four apps used up the room for ended tokens](../bugs/four-apps-used-up-the-ends-of-tokens.md) | 0.8.0 | current |
 | [Any CA or certifier could vouch for a keeper](../bugs/anyone-could-vouch-for-a-keeper.md) | 0.8.0 | current |

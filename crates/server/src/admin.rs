@@ -18,8 +18,11 @@ use kedge_core::{
     wire,
 };
 use kedge_net::{Badge, BootKey, Connection, Endpoint, LinkError, MAX_FRAME_BYTES, Role};
-use kedge_registry::admin::{Answer, Call, Denial, Receipts, Reply, Request, Session, Worded};
+use kedge_registry::admin::{
+    Action, Answer, Call, Denial, Receipts, Reply, Request, Session, Worded,
+};
 use parking_lot::Mutex;
+use serde::Serialize;
 
 use crate::{
     ask::{STAGGER, ask_each},
@@ -132,8 +135,7 @@ impl Admin {
             (Call::Order(_) | Call::Insist(_) | Call::Recover(..), Some(_)) => ORDER_STAGGER,
             _ => STAGGER,
         };
-        let successions = self.links.lines.iter().max_by_key(|it| it.len());
-        if wire::encode(&(&call, successions)).len() + ENVELOPE_BYTES > STRANGER_MESSAGE_BYTES {
+        if !fits(&without_line(call.clone())) {
             return Ok(Answer::Refused(
                 "the order is over 1 MiB; split it into smaller ones".into(),
             ));
@@ -172,6 +174,40 @@ impl Admin {
     }
 }
 
+fn fits(parts: &impl Serialize) -> bool {
+    wire::encode(parts).len() + ENVELOPE_BYTES <= STRANGER_MESSAGE_BYTES
+}
+
+/// A registry counts an order's signers among the admins that it knows. Only a recovery or a migration may bring its own.
+fn without_line(mut call: Call) -> Call {
+    if let Call::Order(order) | Call::Insist(order) = &mut call
+        && !matches!(
+            order.statement.action,
+            Action::Recover(_) | Action::RaiseFormat(_)
+        )
+    {
+        order.successions.clear();
+    }
+    call
+}
+
+fn request(
+    call: Call,
+    mut session: Session,
+    (line, receipts): (&[Succession], &Receipts),
+) -> Request {
+    let call = without_line(call);
+    // † The line grows for ever, and only a registry that has forgotten this admin needs it.
+    if fits(&(&call, line, receipts)) {
+        (session.successions, session.receipts) = (line.into(), receipts.clone());
+    }
+    Request {
+        id: 0,
+        session,
+        call,
+    }
+}
+
 fn no_admin() -> Answer {
     Answer::Refused(Worded::new(Denial::NoAdmin, Format::NEWEST))
 }
@@ -197,10 +233,8 @@ impl Links {
         );
         let mut answer = no_admin();
         for line in &self.lines {
-            let (id, call, mut session) = (0, call.clone(), link.session.clone());
-            session.successions.clone_from(line);
-            session.receipts.clone_from(&self.receipts);
-            let request = wire::encode(&Request { id, session, call });
+            let request = request(call.clone(), link.session.clone(), (line, &self.receipts));
+            let request = wire::encode(&request);
             self.sent.fetch_add(1, Relaxed);
             link.connection.send(request.into()).await?;
             let reply: Reply = wire::decode(&link.connection.receive(MAX_FRAME_BYTES).await?)?;
@@ -238,5 +272,41 @@ impl Links {
         let idle = idle.get_mut(address)?;
         idle.retain(|link| link.used_at.elapsed() < IDLE_FOR);
         idle.pop()
+    }
+}
+
+#[test]
+fn an_order_fits_its_message_however_often_the_admins_have_changed() {
+    use kedge_core::{
+        crypto::SecretKey,
+        ids::{IncarnationId, Nonce},
+        trust::Endorsed,
+    };
+    use kedge_registry::admin::{Order, Revocation};
+
+    let (trust, key) = (
+        TrustRoot::empty(Format::NEWEST),
+        SigningKey::from_seed(&SecretKey::from_bytes([1; 32])),
+    );
+    let mut admins = trust.admins.clone();
+    admins.keys = vec![key.public(); 64];
+    let change = Succession {
+        admins,
+        signatures: Default::default(),
+    };
+    let order = Order {
+        nonce: Nonce::default(),
+        era: 0,
+        after: 0,
+        action: Action::Revoke(Revocation::ClientCa(Default::default())),
+        basis: None,
+    };
+    let session = Session::new(&key, &trust.cluster(), IncarnationId([0; 32]), Vec::new());
+    for (changes, shown) in [(3, 3), (300, 300), (3000, 0)] {
+        let line = vec![change.clone(); changes];
+        let call = Call::Order(Box::new(Endorsed::unsigned(order.clone(), line.clone())));
+        let request = request(call, session.clone(), (&line, &Receipts::default()));
+        assert!(wire::encode(&request).len() <= STRANGER_MESSAGE_BYTES);
+        assert_eq!(request.session.successions.len(), shown);
     }
 }

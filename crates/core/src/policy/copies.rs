@@ -6,6 +6,7 @@ use crate::ids::Hash;
 
 /// Of the sets that were listed before.
 const MAX_PAST: usize = 32;
+const MAX_SOURCE_LEAD_MS: u64 = 24 * 3_600_000;
 
 /// Stands for all of a CA's keys.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +28,16 @@ pub struct CopyDates {
 }
 
 impl CopyDates {
+    /// For a copy that was read then. A source's clock may be fast, but one wrong date must not bar its later copies for good.
+    pub fn as_of(self, read_ms: u64) -> Self {
+        Self {
+            current_ms: self.current_ms.min(read_ms),
+            changed_ms: self
+                .changed_ms
+                .min(read_ms.saturating_add(MAX_SOURCE_LEAD_MS)),
+        }
+    }
+
     pub fn or_later(self, other: Self) -> Self {
         Self {
             current_ms: self.current_ms.max(other.current_ms),
@@ -56,9 +67,25 @@ pub struct KeyHistory {
     /// The admins' last set, unless that was before format 8.
     ordered: Option<SetId>,
     past: Vec<SetId>,
+    /// An order has replaced the keys, and no keeper has been heard since.
+    pub(super) is_unconfirmed: bool,
 }
 
 impl KeyHistory {
+    /// Of keys that have had no bond. `ordered` are those keys, if only the admins can have listed them.
+    pub(super) fn since(as_of_ms: u64, ordered: Option<SetId>) -> Self {
+        // † Whoever listed them may have withdrawn what an earlier copy has.
+        let dates = CopyDates {
+            current_ms: as_of_ms,
+            changed_ms: 0,
+        };
+        Self {
+            dates,
+            ordered,
+            ..Self::default()
+        }
+    }
+
     /// For an order that lists `new`, whether or not it changes the keys.
     pub(super) fn note_order(&mut self, new: SetId) {
         self.ordered = Some(new);
@@ -80,16 +107,19 @@ impl KeyHistory {
             // † Or a copy from before the order would bring back what that has withdrawn.
             false => as_of_ms,
         };
+        self.is_unconfirmed = true;
         self.note_past(old);
     }
 
     /// A keeper replaces the keys, whose dates were `last`.
     pub(super) fn on_publication(&mut self, old: SetId, last: CopyDates, new: CopyDates) {
-        self.dates = new;
-        if new.changed_ms == 0 && last.changed_ms > 0 {
-            // A file by hand stays until the source changes.
-            self.dates.changed_ms = last.changed_ms + 1;
-        }
+        (self.dates, self.is_unconfirmed) = (new, false);
+        // † A file by hand stays until the source changes. Only with no date of the source's does the keeper's clock stand in.
+        self.dates.changed_ms = match (new.changed_ms, last.changed_ms) {
+            (0, 0) => new.current_ms,
+            (0, last_ms) => last_ms + 1,
+            (changed_ms, _) => changed_ms,
+        };
         self.note_past(old);
     }
 

@@ -52,7 +52,10 @@ impl Policy {
         let pattern = named.keeper.as_ref()?;
         // † Or another CA would take the place of the keeper's own, once that is revoked.
         let cas = self.client_cas.iter().chain(&self.revoked_cas);
-        let unbound = || self.bond_among(cas.map(|it| (*it.0, &**it.1)), ca, pattern);
+        let unbound = || Bond {
+            history: named.first_history(),
+            ..self.bond_among(cas.map(|it| (*it.0, &**it.1)), ca, pattern)
+        };
         Some(named.bond.clone().unwrap_or_else(unbound))
     }
 
@@ -72,8 +75,8 @@ impl Policy {
         let old = self.listings().find(|it| it.0 == hash).map(|it| it.1);
         let was = old.and_then(|it| it.bond.as_ref());
         let keys = SetId::of(&named.anchors);
-        if let Some((old, was)) = old.zip(was) {
-            bond.history = was.history.clone();
+        if let Some(old) = old {
+            bond.history = was.map_or_else(|| old.first_history(), |it| it.history.clone());
             if old.anchors != named.anchors {
                 let only_withdraws = named.anchors.keys().all(|it| old.anchors.contains_key(it));
                 (bond.history).on_order(
@@ -115,7 +118,7 @@ impl Policy {
     /// The certifier of each name that the keeper can have is the last who gave that out, and could vouch for it.
     /// Returns whether the log has any.
     pub fn settle(&self, bond: &mut Bond, pattern: &str, issued: &Issued) -> bool {
-        let mut names = BTreeSet::new();
+        let (mut names, mut seen) = (BTreeSet::new(), BTreeSet::<PublicKey>::new());
         for (uri, signers) in issued.newest.iter().filter(|it| matches(pattern, &it.0)) {
             let delegates = Vec::from_iter(signers.iter().filter(|it| bond.presumed.contains(it)));
             let could_vouch =
@@ -124,10 +127,11 @@ impl Policy {
             if could_vouch && names.insert(uri.as_str()) {
                 bond.certifiers.extend(delegates);
             }
+            seen.extend(signers);
         }
-        let is_whole = names.contains(pattern);
-        bond.presumed
-            .retain(|it| !is_whole && !bond.certifiers.contains(it));
+        let is_whole = names.contains(pattern) || (issued.is_all && !names.is_empty());
+        // † Nothing is presumed of one whom the log shows, or where it shows all.
+        bond.presumed.retain(|it| !is_whole && !seen.contains(it));
         !names.is_empty()
     }
 
@@ -139,14 +143,28 @@ impl Policy {
                 .filter(|it| matches(it, uri))
                 .and_then(|_| self.bond_of(listed))?;
             let mut bond = was.clone();
-            if bond.counts(&certifier) || self.certifies_as_admin(&certifier) {
-                bond.fill(Some(certifier));
-            }
-            // † It counted only for what it had certified before the keeper was bound.
-            bond.presumed.remove(&certifier);
+            self.note_certificate(&mut bond, certifier);
             (bond != was).then(|| listed.with_bond(bond))
         };
         Vec::from_iter(self.client_cas.values().filter_map(|it| change(it)))
+    }
+
+    /// For a bond that a proposal has carried, while others may have certified its keeper.
+    pub fn catch_up(&self, bond: &mut Bond, pattern: &str, issued: &Issued) {
+        let named = issued
+            .newest
+            .iter()
+            .rev()
+            .filter(|it| matches(pattern, &it.0));
+        (named.flat_map(|it| &it.1)).for_each(|it| self.note_certificate(bond, *it));
+    }
+
+    fn note_certificate(&self, bond: &mut Bond, certifier: PublicKey) {
+        if bond.counts(&certifier) || self.certifies_as_admin(&certifier) {
+            bond.fill(Some(certifier));
+        }
+        // † It counted only for what it had certified before the keeper was bound.
+        bond.presumed.remove(&certifier);
     }
 
     /// The CAs that are nearest to `kept`, of those that admit its keeper. It has none if they differ on the app.

@@ -12,7 +12,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Bond, Caller, ClientCa, ClientId, CopyDates, Heard, Policy, SetId, UriMapping, UriScheme,
+    Bond, Caller, ClientCa, ClientId, CopyDates, Heard, KeyHistory, Policy, SetId, UriMapping,
+    UriScheme,
 };
 use crate::{
     format::since_6,
@@ -168,9 +169,18 @@ impl Named {
         (self.keeper.as_ref()).is_some_and(|it| super::pattern::matches(it, &caller.uri()))
     }
 
-    /// From format 8, whether hearing its keeper would change who can be that. A restored listing may have no bond yet.
+    /// From format 8, whether hearing its keeper would change its bond. A restored listing may have no bond yet.
     pub fn awaits_keeper(&self) -> bool {
-        self.bond.as_ref().is_none_or(|it| it.is_vacant)
+        self.bond
+            .as_ref()
+            .is_none_or(|it| it.is_vacant || it.history.is_unconfirmed)
+    }
+
+    pub(super) fn first_history(&self) -> KeyHistory {
+        KeyHistory::since(
+            self.as_of_ms,
+            self.keeper.is_none().then(|| SetId::of(&self.anchors)),
+        )
     }
 
     /// The same, if it is about the keys that are listed now.
@@ -198,6 +208,10 @@ impl Named {
             let as_of_ms = self.still(heard).map_or(0, |it| it.as_of_ms).max(as_of_ms);
             // † Or an older copy could replace the admins' keys, although the keeper has had those.
             let copy = last.or_later(copy);
+            // † Only the bond outlasts a restore or a recovery.
+            if let Some(bond) = self.bond.as_mut().filter(|it| it.history.is_unconfirmed) {
+                (bond.history.dates, bond.history.is_unconfirmed) = (copy, false);
+            }
             return Heard {
                 keys,
                 as_of_ms,

@@ -16,7 +16,7 @@ use kedge_core::{
     },
     view::View,
 };
-use kedge_registry::admin::{Action, Status, issued_in};
+use kedge_registry::admin::{Action, Status, issued_in, may_have_forgotten_certifiers};
 use kedge_registry::overlap::{check_revives_none, twins_of};
 use kedge_server::{
     files,
@@ -327,7 +327,10 @@ pub fn order(operator: &mut Operator, mut ca: ClientCa, status: &Status) -> Resu
     {
         named.as_of_ms = status.stamp.time_ms;
     }
-    let (twins, bond) = (twins_of(policy, &ca), bond_for(operator, &ca, policy)?);
+    let (twins, bond) = (
+        twins_of(policy, &ca),
+        bond_for(operator, &ca, &status.view)?,
+    );
     let mut is_overruled = false;
     if let Some(named) = &mut ca.named {
         let listed = last_listing(policy, &named.name).filter(|it| it.keeper.is_some());
@@ -343,15 +346,17 @@ pub fn order(operator: &mut Operator, mut ca: ClientCa, status: &Status) -> Resu
 }
 
 /// Who could vouch for the keeper that this order names.
-fn bond_for(operator: &Operator, ca: &ClientCa, policy: &Policy) -> Result<Option<Bond>> {
+fn bond_for(operator: &Operator, ca: &ClientCa, view: &View) -> Result<Option<Bond>> {
     let pattern = ca.named.as_ref().and_then(|it| it.keeper.as_ref());
     let issued = || {
         let registry = Registry::connect(operator)?;
         let count = registry.actions(None)?.last().map_or(0, |it| it.number);
         let log = admins::actions_from(&registry, count.saturating_sub(RECORDS_SEARCHED))?;
-        anyhow::Ok(issued_in(log.iter()))
+        let mut issued = issued_in(log.iter());
+        issued.is_all &= !may_have_forgotten_certifiers(view);
+        anyhow::Ok(issued)
     };
-    let Some((pattern, bond)) = pattern.zip(policy.next_bond(ca, issued)?) else {
+    let Some((pattern, bond)) = pattern.zip(view.policy.next_bond(ca, issued)?) else {
         return Ok(None);
     };
     ensure!(

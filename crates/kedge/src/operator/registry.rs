@@ -452,6 +452,10 @@ impl Registry {
     fn pursue(&self, slot: Option<u8>, call: Call, patience: Duration) -> Result<(u64, Receipts)> {
         let (start, mut told, sent) = (Instant::now(), String::new(), self.admin.sent());
         let (mut limit, mut obstacle) = (patience, None);
+        let era = match &call {
+            Call::Order(order) if slot.is_none() => Some(order.statement.era),
+            _ => None,
+        };
         loop {
             let insists = obstacle == Some(Obstacle::NotTakenUp) && start.elapsed() > INSIST_AFTER;
             let call = match call.clone() {
@@ -472,6 +476,16 @@ impl Registry {
                 {
                     (None, why.into())
                 }
+                // † Key nodes may have saved an earlier copy that the registry has lost, and a recovery keeps that.
+                Ok(Answer::Refused(why))
+                    if self.admin.sent() - sent > 1
+                        && era.is_some_and(|it| self.may_have_gone_back(it)) =>
+                {
+                    let why = format!(
+                        "this may have taken effect, but the registry has gone back since: {why}"
+                    );
+                    bail!(Error::new(Code::OutcomeUnknown, why));
+                }
                 Ok(Answer::WouldLose(loss)) => return Err(loss.into()),
                 Ok(other) => return Err(unexpected(other)),
                 Err(unreachable) => (None, unreachable.message),
@@ -489,6 +503,16 @@ impl Registry {
                 bail!(Error::new(Code::OutcomeUnknown, why));
             }
             thread::sleep(PAUSE);
+        }
+    }
+
+    /// Since an order was made in this era. A delegate is not told.
+    fn may_have_gone_back(&self, era: u32) -> bool {
+        match self.call(None, Call::Status) {
+            Ok(Answer::Status(it)) => {
+                it.view.era != era || !it.objectors.is_empty() || it.under_way.is_some()
+            }
+            answer => answer.is_err(),
         }
     }
 

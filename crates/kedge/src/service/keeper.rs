@@ -48,6 +48,7 @@ pub struct Publish {
 struct Following {
     /// The text at the last look.
     seen: Option<String>,
+    read: Option<Reading>,
     /// The text that the registry had then, unless a try has failed since.
     published: Option<(String, Instant)>,
     /// When the last text that it sent had changed. The registry knows that only from format 8.
@@ -62,7 +63,9 @@ impl Publish {
             return self.follow(&client, notary, json).await;
         }
         let (text, dates) = self.read().await?;
-        let changed = self.publish(&client, notary, &text, dates, false).await?;
+        let changed = self
+            .publish(&client, notary, &text, dates.after(None), false)
+            .await?;
         (client.unsaved_renewal().iter()).for_each(|it| eprintln!("kedge: {it}"));
         warn_of_end(&client);
         self.report(&text, changed).print(json).map(drop)
@@ -82,9 +85,16 @@ impl Publish {
         let copy = CopyDates {
             // † Nothing says that whatever fills it has looked since.
             current_ms: changed_ms.unwrap_or(at_ms),
-            changed_ms: changed_ms.unwrap_or_default(),
+            changed_ms: changed_ms.unwrap_or_default().min(at_ms),
         };
-        Ok((read_text(file)?.to_string(), Reading { at_ms, copy }))
+        Ok((
+            read_text(file)?.to_string(),
+            Reading {
+                at_ms,
+                copy,
+                date_ms: None,
+            },
+        ))
     }
 
     /// Returns whether the listed ones were others.
@@ -93,7 +103,7 @@ impl Publish {
         client: &Client,
         notary: &Notary,
         text: &str,
-        Reading { at_ms, copy }: Reading,
+        Reading { at_ms, copy, .. }: Reading,
         is_repeat: bool,
     ) -> Result<bool> {
         let (keeper, file) = (client.credential().await?, anchors::without_chains(text));
@@ -156,6 +166,7 @@ impl Publish {
         json: bool,
     ) -> Result<()> {
         let (text, dates) = self.read().await?;
+        let dates = dates.after(following.read.replace(dates));
         // A file that is the same at two looks is not being written.
         let seen = following.seen.replace(text.clone());
         if (self.file.is_some() && seen.as_ref() != Some(&text))
@@ -195,7 +206,7 @@ impl Following {
 
     fn note(&mut self, text: String, dates: Reading) {
         let known_ms = self.newest.take().filter(|it| it.0 == text).map(|it| it.1);
-        let changed_ms = Some(dates.copy.changed_ms.min(dates.at_ms)).filter(|it| *it > 0);
+        let changed_ms = Some(dates.copy.as_of(dates.at_ms).changed_ms).filter(|it| *it > 0);
         self.newest = changed_ms.max(known_ms).map(|it| (text.clone(), it));
         self.published = Some((text, Instant::now()));
     }
@@ -212,6 +223,7 @@ fn warn_of_end(client: &Client) {
 fn a_keeper_sends_the_same_keys_again_but_never_an_older_copy() {
     let dates = |changed_ms: Option<u64>| Reading {
         at_ms: 100,
+        date_ms: None,
         copy: CopyDates {
             current_ms: 100,
             changed_ms: changed_ms.unwrap_or_default(),

@@ -19,6 +19,8 @@ use reqwest::{
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A name's addresses share it, so one that drops packets leaves time for the next.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(6);
+/// Between the lags of two answers' dates.
+const MAX_WOBBLE_MS: u64 = 3000;
 const MAX_KIBIBYTES: usize = 1024;
 
 #[derive(Args)]
@@ -39,6 +41,24 @@ pub struct WebFile {
 pub struct Reading {
     pub at_ms: u64,
     pub copy: CopyDates,
+    /// An answer's `Date`.
+    pub date_ms: Option<u64>,
+}
+
+impl Reading {
+    /// A `Date` that is behind is an old copy's, or a slow clock's. Only the latter keeps pace between two fetches.
+    pub fn after(mut self, last: Option<Self>) -> Self {
+        let lag_ms = |it: &Self| Some(i128::from(it.at_ms) - i128::from(it.date_ms?));
+        let last = last.filter(|it| it.at_ms + 2 * MAX_WOBBLE_MS < self.at_ms);
+        let lags = last.and_then(|it| lag_ms(&it)).zip(lag_ms(&self));
+        let keeps_pace = lags.is_some_and(|(was, is)| was.abs_diff(is) <= MAX_WOBBLE_MS.into());
+        // † Not every cache tells an `Age`.
+        if let Some(date_ms) = self.date_ms.filter(|_| !keeps_pace) {
+            // It is in whole seconds.
+            self.copy.current_ms = self.copy.current_ms.min(date_ms + 999);
+        }
+        self
+    }
 }
 
 impl WebFile {
@@ -80,7 +100,6 @@ fn fetcher() -> reqwest::ClientBuilder {
         .timeout(PATIENCE)
 }
 
-/// The server's clock may be wrong, so its dates say only which of its copies is the later.
 fn dates_of(headers: &HeaderMap, asked_ms: u64) -> Reading {
     let text = |name| headers.get(name)?.to_str().ok();
     let date = |name| Some(unix_ms(parse_date(text(name)?)?));
@@ -93,6 +112,7 @@ fn dates_of(headers: &HeaderMap, asked_ms: u64) -> Reading {
     Reading {
         at_ms: asked_ms,
         copy,
+        date_ms: date(DATE),
     }
 }
 
@@ -138,6 +158,26 @@ fn a_copy_is_as_old_as_its_age_says_whatever_its_servers_clock() {
         dates(&[("last-modified", date), later]),
         (Some(60_000), date_ms)
     );
+}
+
+#[test]
+fn a_date_that_is_behind_is_a_copys_age_unless_it_keeps_pace() {
+    let read = |at_s: u64, date_s: u64| {
+        let copy = CopyDates {
+            current_ms: 1000 * at_s,
+            changed_ms: 0,
+        };
+        Reading {
+            at_ms: 1000 * at_s,
+            copy,
+            date_ms: Some(1000 * date_s),
+        }
+    };
+    let current_s = |last, new: Reading| new.after(last).copy.current_ms / 1000;
+    assert_eq!(current_s(None, read(100, 40)), 40);
+    assert_eq!(current_s(Some(read(100, 40)), read(110, 40)), 40);
+    assert_eq!(current_s(Some(read(100, 40)), read(110, 50)), 110);
+    assert_eq!(current_s(Some(read(109, 40)), read(110, 40)), 40);
 }
 
 #[tokio::test]

@@ -6,11 +6,11 @@ use kedge_core::{
     format::Format,
     ids::Hash,
     login::Publication,
-    policy::{ClientCa, Heard, Issued, PolicyChange, check_anchors},
+    policy::{ClientCa, Heard, Issued, Named, Policy, PolicyChange, check_anchors},
 };
 
 use super::{State, orders::require};
-use crate::admin::{ActionRecord, issued_in};
+use crate::admin::{ActionRecord, issued_in, may_have_forgotten_certifiers};
 
 impl State {
     pub(super) fn check_named(&self, ca: &ClientCa) -> Result<(), String> {
@@ -41,11 +41,19 @@ impl State {
             let Ok(bond) = (self.view.policy).next_bond(&ca, || Ok::<_, Infallible>(self.issued()));
             ca.named.iter_mut().for_each(|it| it.bond = bond.clone());
         }
+        if let Some(Named { keeper: Some(pattern), bond: Some(bond), .. }) = ca.named.as_deref_mut()
+            // † Its proposal may have waited while the keeper was certified.
+            && !bond.presumed.is_empty()
+        {
+            self.view.policy.catch_up(bond, pattern, &self.issued());
+        }
         PolicyChange::AddClientCa(ca)
     }
 
     fn issued(&self) -> Issued {
-        issued_in(self.actions.iter())
+        let mut issued = issued_in(self.actions.iter());
+        issued.is_all &= !may_have_forgotten_certifiers(&self.view);
+        issued
     }
 
     /// After the raise to format 8, which binds each keeper to all who could have certified it.
@@ -57,6 +65,24 @@ impl State {
                 // † Or its own certifier could not issue it again, and an earlier one's certificate would count.
                 && policy.settle(&mut bond, pattern, &issued)
             {
+                self.set(PolicyChange::AddClientCa(listed.with_bond(bond)));
+            }
+        }
+    }
+
+    /// After an order that may have restored a CA. Nothing has noted who certified its keeper while it was revoked.
+    pub(super) fn narrow_restored_keepers(&mut self, before: &Policy) {
+        let policy = self.view.policy.clone();
+        let restored =
+            (policy.client_cas.iter()).filter(|it| before.revoked_cas.contains_key(it.0));
+        for (_, listed) in restored
+            .filter(|_| self.view.format >= Format::V8)
+            .collect::<Vec<_>>()
+        {
+            if let Some(mut bond) = policy.bond_of(listed) {
+                // † Any of them may have done so since.
+                bond.presumed.clear();
+                bond.is_vacant = false;
                 self.set(PolicyChange::AddClientCa(listed.with_bond(bond)));
             }
         }

@@ -8,7 +8,7 @@ use kedge_core::{
     login::Publication,
     policy::{Anchors, ClientCa, ClientId, ClientUri, CopyDates, Named},
 };
-use kedge_registry::admin::{Action, Answer, Call, Certify, Revocation};
+use kedge_registry::admin::{Action, Answer, Call, Certify, Revocation, issued_in};
 
 use crate::{
     branches::{go_back, snapshot},
@@ -29,11 +29,15 @@ fn name_keeper(world: &mut World, key: u8, as_of_ms: u64) {
 }
 
 fn name_keepers(world: &mut World, pattern: &str, key: u8, as_of_ms: u64) {
+    world.must(Action::AddClientCa(listing(Some(pattern), key, as_of_ms)));
+}
+
+fn listing(keeper: Option<&str>, key: u8, as_of_ms: u64) -> ClientCa {
     let named = Named {
         name: "prod".parse().unwrap(),
         anchors: keys(key),
         as_of_ms,
-        keeper: Some(pattern.into()),
+        keeper: keeper.map(Into::into),
         tokens: None,
         twins: Default::default(),
         presumed_twins: Default::default(),
@@ -41,7 +45,7 @@ fn name_keepers(world: &mut World, pattern: &str, key: u8, as_of_ms: u64) {
         bond: None,
     };
     let mappings = list("a-long-pattern/{app}").to_vec();
-    world.must(Action::AddClientCa(ClientCa::named(named, mappings)));
+    ClientCa::named(named, mappings)
 }
 
 fn key_of(number: u8) -> SigningKey {
@@ -303,4 +307,97 @@ fn a_certifier_that_a_recovery_has_forgotten_is_no_keeper_and_can_be_removed() {
     assert!(!publish(&mut world, Some(key), 1, (1, 0)));
     world.must(Action::Custody(CustodyChange::Disown(key)));
     assert!(world.view().policy.custody.has_ended_all(&key));
+}
+
+#[test]
+fn whoever_certifies_a_keeper_while_its_ca_is_revoked_does_not_become_it() {
+    for format in [Format::V7, Format::NEWEST] {
+        let mut world = with_ops(format);
+        let rival = certifier(&mut world, 1);
+        name_keeper(&mut world, 0, 0);
+        let ca = Revocation::ClientCa(world.view().policy.listings().next().unwrap().0);
+        world.must(Action::Revoke(ca.clone()));
+        world.must(Action::RaiseFormat(Format::NEWEST));
+        certify(&mut world, 1, "keeper", false);
+        world.must(Action::Restore(ca));
+        assert!(!publish(&mut world, rival, 1, (1, 0)));
+        assert!(publish(&mut world, None, 2, (2, 0)));
+    }
+}
+
+#[test]
+fn a_new_bond_takes_no_copy_from_before_the_keys_were_listed() {
+    for way in ["named with them", "named later", "raised"] {
+        let mut world = with_ops(if way == "raised" {
+            Format::V7
+        } else {
+            Format::NEWEST
+        });
+        world.must(Action::AddClientCa(listing(None, 1, 10)));
+        if way == "named later" {
+            world.must(Action::AddClientCa(listing(None, 2, 100)));
+        }
+        name_keeper(&mut world, 2, 100);
+        world.must(Action::RaiseFormat(Format::NEWEST));
+        assert!(!follow(&mut world, 1, (110, 50)), "{way}");
+        assert!(follow(&mut world, 3, (120, 105)), "{way}");
+    }
+}
+
+#[test]
+fn under_a_pattern_an_earlier_certifier_of_the_same_name_does_not_count() {
+    for format in [Format::V7, Format::NEWEST] {
+        let mut world = with_ops(format);
+        let [rival, job] = [1, 2].map(|it| certifier(&mut world, it));
+        certify(&mut world, 1, "keeper", false);
+        certify(&mut world, 2, "keeper", false);
+        name_keepers(&mut world, "kedge://ops/keeper/*", 0, 0);
+        world.must(Action::RaiseFormat(Format::NEWEST));
+        assert!(!publish(&mut world, rival, 1, (1, 0)) && publish(&mut world, job, 2, (2, 0)));
+    }
+}
+
+#[test]
+fn a_keeper_that_is_certified_while_its_order_waits_stays_with_that_certifier() {
+    let mut world = with_ops(Format::NEWEST);
+    let [job, rival] = [1, 2].map(|it| certifier(&mut world, it));
+    let (ca, nobody) = (listing(Some(KEEPER), 0, 0), issued_in([].iter()));
+    let Ok(bond) = world
+        .view()
+        .policy
+        .next_bond(&ca, || Ok::<_, std::convert::Infallible>(nobody));
+    certify(&mut world, 1, "keeper", false);
+    world.must(Action::AddClientCa(ca.with_bond(bond.unwrap())));
+    certify(&mut world, 2, "keeper", false);
+    assert!(!publish(&mut world, rival, 1, (1, 0)) && publish(&mut world, job, 2, (2, 0)));
+}
+
+#[test]
+fn the_view_alone_knows_that_a_keeper_has_confirmed_an_order() {
+    let mut world = with_ops(Format::NEWEST);
+    name_keeper(&mut world, 0, 0);
+    assert!(follow(&mut world, 1, (20, 10)));
+    name_keeper(&mut world, 0, 30);
+    assert!(publish(&mut world, None, 0, (40, 0)));
+    let (view, copy) = (
+        world.view(),
+        CopyDates {
+            current_ms: 10,
+            changed_ms: 10,
+        },
+    );
+    assert!(
+        !view
+            .policy
+            .listings()
+            .any(|it| it.1.is_older_than(50, copy, None))
+    );
+}
+
+#[test]
+fn a_file_by_hand_outlasts_an_older_source_that_was_never_heard() {
+    let mut world = with_ops(Format::NEWEST);
+    name_keeper(&mut world, 0, 0);
+    assert!(publish(&mut world, None, 1, (100, 0)));
+    assert!(!publish(&mut world, None, 0, (110, 50)));
 }

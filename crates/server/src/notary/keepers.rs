@@ -43,10 +43,11 @@ pub(super) fn judge(
     let (anchors, binds) = (anchors.anchors, view.format >= Format::V8);
     keeper.chain.forward(view.format);
     let is_ahead = as_of_ms > time_ms + MAX_LEAD_MS;
-    let dates = CopyDates {
-        current_ms: copy.map_or(as_of_ms, |it| it.current_ms.min(as_of_ms)),
-        changed_ms: copy.map_or(0, |it| it.changed_ms.min(as_of_ms)),
+    let untold = CopyDates {
+        current_ms: as_of_ms,
+        changed_ms: 0,
     };
+    let dates = copy.unwrap_or(untold).as_of(as_of_ms);
     let copy = if binds { dates } else { CopyDates::default() };
     let heard = named.still(facts.keepers_heard.get(&ca));
     let publication = Publication {

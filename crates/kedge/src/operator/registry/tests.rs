@@ -105,3 +105,23 @@ fn done_at(epoch: u64) -> Answer {
     let receipts = Default::default();
     Answer::Done { epoch, receipts }
 }
+
+#[test]
+fn a_refusal_is_no_outcome_if_an_earlier_copy_may_have_been_lost_in_a_rollback() {
+    let (waits, lasting) = (
+        Answer::Pending("it".into()),
+        Answer::Refused("never".into()),
+    );
+    let is_unknown = |answers| {
+        let error = outcome(answers).unwrap_err();
+        (error.downcast_ref::<Error>()).is_some_and(|it| it.code == Code::OutcomeUnknown)
+    };
+    assert!(!is_unknown(vec![lasting.clone()]));
+    assert!(!is_unknown(vec![
+        waits.clone(),
+        lasting.clone(),
+        lasting.clone()
+    ]));
+    // The replica does not say where it stands.
+    assert!(is_unknown(vec![waits, lasting]));
+}

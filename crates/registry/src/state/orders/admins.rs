@@ -73,6 +73,7 @@ impl Planner<'_> {
         }
         for key in leavers {
             steps.extend(self.state.graces_for(key).into_iter().map(Step::Set));
+            steps.extend(self.date_of_dismissal(key));
             steps.push(custody(next.dismissal_of(key)));
         }
         steps

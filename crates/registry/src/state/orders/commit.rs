@@ -45,6 +45,7 @@ impl State {
             self.next_epoch();
         }
         self.date_dismissals();
+        self.narrow_restored_keepers(&before);
         self.sign_words(said, &signers, terms.needs_one_admin, signed.heirs.clone());
         self.settle_shares(&before, &signers);
         self.close_batch();

@@ -19,6 +19,8 @@ use super::{
 /// Every node holds them all, in its view.
 const MAX_DUTIES: usize = 100_000;
 const MAX_KEYS: usize = 200_000;
+/// Of duties, and of the ends that dismissals have made of them. So no dismissal is refused for room.
+const MAX_WITH_FORMER: usize = 500_000;
 /// Beyond this, only a key that has a duty is dismissed, so that one admin can't fill the view.
 const MAX_DISMISSED: usize = 4096;
 
@@ -131,10 +133,32 @@ impl Planner<'_> {
             require(false, why)?;
         }
         let given: usize = delegates.values().map(|it| it.len()).sum();
+        self.check_room_for_ends(given + duties.len())?;
         require(
             !duties.is_empty() && given + duties.len() <= MAX_DUTIES,
             "delegates have 1 to 100,000 duties in all",
         )
+    }
+
+    fn check_room_for_ends(&self, duties: usize) -> Result<(), String> {
+        let graces = &self.policy.custody.graces;
+        // Each key has one end for no app, which counts among the keys.
+        let former: usize = graces.values().map(|it| it.len().saturating_sub(1)).sum();
+        // † The view is one message, and without it nobody can revoke.
+        if duties + former <= MAX_WITH_FORMER || self.view.format < Format::V8 {
+            return Ok(());
+        }
+        let kept = graces
+            .iter()
+            .filter(|it| it.1.len() > 1 && !self.policy.custody.can_dismiss(it.0));
+        let oldest = kept.min_by_key(|it| it.1.values().max());
+        let advice = oldest.map(|(key, _)| {
+            format!(": run `kedge delegate remove {key}`, which ends the clients of the oldest")
+        });
+        Err(format!(
+            "delegates, and former ones whose clients were kept, have at most 500,000 duties{}",
+            advice.unwrap_or_default()
+        ))
     }
 
     /// One who stays in office loses only what they certified as a delegate.
@@ -164,10 +188,16 @@ impl Planner<'_> {
         // One who could read the audit trails keeps their keys, so later records get new ones.
         let new_keys = custody.has(&key, &Duty::Audit).then_some(Step::RotateKeys);
         let graces = self.state.graces_for(key).into_iter().map(Step::Set);
+        Ok(new_keys
+            .into_iter()
+            .chain(graces)
+            .chain(self.date_of_dismissal(key))
+            .collect())
+    }
+
+    pub(super) fn date_of_dismissal(&self, key: PublicKey) -> Option<Step> {
         let date = CustodyChange::DateDismissal(key, self.state.time_ms);
-        let date =
-            (self.view.format >= Format::V8).then_some(Step::Set(PolicyChange::Custody(date)));
-        Ok(new_keys.into_iter().chain(graces).chain(date).collect())
+        (self.view.format >= Format::V8).then_some(Step::Set(PolicyChange::Custody(date)))
     }
 
     fn before_root_change(&self, change: &RootChange) -> Planned {

@@ -146,4 +146,30 @@ mod tests {
             assert_eq!(refusals(dismissed, Action::Custody(grant)), expected);
         }
     }
+
+    #[test]
+    fn the_ends_of_former_certifiers_stop_new_duties_until_one_is_removed_for_good() {
+        let (mut view, old) = (
+            View::first(&TrustRoot::empty(Format::V8)),
+            PublicKey([1; 32]),
+        );
+        let ends = (0..=500_000).map(|it| (format!("a{it}").parse().ok(), 1));
+        let custody = Arc::make_mut(&mut view.policy).custody.edit();
+        custody.graces.insert(old, ends.collect());
+        custody.dismissed.insert(old);
+        let grant = Action::Custody(CustodyChange::Grant(
+            PublicKey([0; 32]),
+            [Duty::Backup].into(),
+        ));
+        let why = grant.outlook(&view).refusal.unwrap();
+        assert!(why.contains(&format!("delegate remove {old}")), "{why}");
+        assert_eq!(
+            Action::Custody(CustodyChange::Disown(old))
+                .outlook(&view)
+                .refusal,
+            None
+        );
+        Arc::make_mut(&mut view.policy).apply(PolicyChange::Custody(CustodyChange::Disown(old)));
+        assert_eq!(grant.outlook(&view).refusal, None);
+    }
 }
