@@ -14,6 +14,10 @@ It missed three listed tiers too. And a proposal rested on its own CA's list, wi
 Where that ends at an issuer that it has not seen, the CA may be under any other. Only a path length under 2, or the same unseen issuer above both, rules that out.
 From format 8, an order for a CA's mappings rests on the lists of all CAs that may be above or under it. Its plan also names the mappings under it that come first.
 
+A second tester then added the issuing CA to another CA's bundle, after the root's revocation. No mapping was new, so the plan was silent, and the clients came back.
+An order is now refused for a bundle's first CA that may be under a revoked one, and a plan counts every mapping as new once the roots differ. That tester also took
+clients that fall past an intermediate's `{app}`, since their segment is no app's name. A team's file now goes by what that list gives, and not by what it matches.
+
 | Not taken | Because |
 |---|---|
 | Nodes refuse a chain that a revoked root has signed | A client need not show that part, and `--only` is meant to spare it |
@@ -22,4 +26,4 @@ From format 8, an order for a CA's mappings rests on the lists of all CAs that m
 
 **Cost.** Beside a CA whose issuer is not listed, `ca revoke` of most others needs `--only`. Teams on related CAs end each other's waiting proposals, as on one CA.
 
-**Tests.** `a_ca_may_be_under_another_unless_their_certificates_rule_that_out`, `an_intermediates_list_takes_no_client_from_its_roots` and `a_proposal_ends_once_a_ca_above_or_under_its_own_has_other_mappings`.
+**Tests.** `a_ca_may_be_under_another_unless_their_certificates_rule_that_out`, `an_intermediates_list_takes_no_client_from_its_roots`, `no_bundle_gains_a_ca_that_may_be_under_a_revoked_one`, `nor_one_that_falls_past_its_mapping_with_app` and `a_proposal_ends_once_a_ca_above_or_under_its_own_has_other_mappings`.

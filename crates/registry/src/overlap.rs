@@ -142,8 +142,17 @@ pub fn twins_of(policy: &Policy, new: &ClientCa) -> BTreeSet<Hash> {
     twins.map(|(&hash, _)| hash).collect()
 }
 
-/// As [`check_revives_none`], for any order. Of two revoked CAs that bar each other, either may be restored.
+/// For an order on its way to the log.
 pub fn check_order(policy: &Policy, action: &Action) -> Result<(), String> {
+    check_logged_order(policy, action)?;
+    match action {
+        Action::AddClientCa(ca) => check_gains_none(policy, ca),
+        _ => Ok(()),
+    }
+}
+
+/// As [`check_revives_none`], for any order. Of two revoked CAs that bar each other, either may be restored.
+pub(crate) fn check_logged_order(policy: &Policy, action: &Action) -> Result<(), String> {
     match action {
         Action::AddClientCa(ca) => check_revives_none(policy, ca),
         Action::Restore(Revocation::ClientCa(id)) if let Some(ca) = policy.revoked_cas.get(id) => {
@@ -158,6 +167,29 @@ pub fn check_order(policy: &Policy, action: &Action) -> Result<(), String> {
 /// † Only an order that names a revoked CA lets its clients back in. `new` is to be added, replaced or restored.
 pub fn check_revives_none(policy: &Policy, new: &ClientCa) -> Result<(), String> {
     check_among(policy, new, &|_| true)
+}
+
+/// What the certificates don't rule out. The log refuses only what they prove.
+///
+/// A bundle that was spared may go on rotating, and a CA that is listed by itself is meant.
+pub fn check_gains_none(policy: &Policy, new: &ClientCa) -> Result<(), String> {
+    let now = policy.client_cas.get(&Hash::of_bytes(&new.der));
+    let Some(now) = now.filter(|it| !policy.revoked_cas.is_empty() && !it.roots().eq(new.roots()))
+    else {
+        return Ok(());
+    };
+    let family = Family::of(policy, new);
+    let [before, after] = [now, new].map(|it| family.lineage(it));
+    for (id, revoked) in &policy.revoked_cas {
+        let its = family.lineage(revoked);
+        if let (None, Some(relation)) = (before.under(&its), after.under(&its)) {
+            return Err(format!(
+                "client CA {id} is revoked, and one of these roots {relation}: \
+                 leave that one out. The admins can list it as a CA of its own"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// For those revoked CAs that `counts`.

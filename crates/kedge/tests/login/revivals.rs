@@ -362,6 +362,19 @@ fn a_bundle_and_a_revocation_of_one_of_its_roots_do_not_both_pass_at_once() {
 }
 
 #[test]
+fn no_bundle_gains_a_ca_that_may_be_under_a_revoked_one() {
+    let cluster = with_intermediates(&["middle"]);
+    certify(&cluster, "near", "-CA middle.crt -CAkey middle.key");
+    certify(&cluster, "other", "-days 2");
+    admin(&cluster, &format!("{ADD} root.crt --name root")).ok();
+    admin(&cluster, &format!("{ADD} other.crt --name other {KEEPER}")).ok();
+    admin(&cluster, "ca revoke root").ok();
+    bundle(&cluster, "both.pem", ["other", "near"]);
+    admin(&cluster, &format!("{ADD} both.pem --name other")).fails(1, "may be under it");
+    admin(&cluster, &format!("{ADD} near.crt --name near")).ok();
+}
+
+#[test]
 fn one_of_two_revoked_bundles_that_bar_each_other_can_be_restored() {
     let cluster = with_intermediates(&["a", "shared", "b"]);
     for name in ["a", "b"] {

@@ -143,6 +143,24 @@ fn a_plan_names_the_groups_that_a_new_role_or_app_makes_count() {
 }
 
 #[test]
+fn a_plan_says_who_keeps_the_clients_of_a_new_mapping_or_a_restored_ca() {
+    let mut world = World::serving(3);
+    world.must(create(&["shop"]));
+    world.must(adding("bill/api=shop {app}/*"));
+    let says = |order: Action, world: &World| {
+        let lost = order.outlook(&world.view()).takes_away;
+        lost.iter().any(|it| it.contains("x://bill/api,app=shop"))
+    };
+    assert!(says(applying("bill/api=shop bill/*=bill {app}/*"), &world));
+    assert!(!says(applying("bill/api=shop web/*=web {app}/*"), &world));
+    let ca = Revocation::ClientCa(Hash::of_bytes(b"ca"));
+    world.must(Action::Revoke(ca.clone()));
+    assert!(!says(Action::Restore(ca.clone()), &world));
+    world.must(create(&["bill"]));
+    assert!(says(Action::Restore(ca), &world));
+}
+
+#[test]
 fn nor_does_a_proposal_for_an_intermediate_take_them_from_its_root() {
     for is_listed in [true, false] {
         let mut world = World::serving(3);

@@ -106,7 +106,7 @@ impl<'a> Team<'a> {
             false => (places[index], format!("{STAYS}: put it after {passed}")),
         })?;
         // An intermediate's mappings decide before its root's, but for the clients that it had already.
-        let is_new = |it: &(usize, &UriMapping)| old.first_match(&it.1.pattern).is_none();
+        let is_new = |it: &(usize, &UriMapping)| ca.uris.grant(&it.1.pattern).is_none();
         let family = Family::of(self.policy, ca);
         let lineage = family.lineage(ca);
         let others = self
@@ -242,6 +242,20 @@ mod tests {
             }
             assert!(apply("shop/api,app=shop,write").is_ok());
         }
+    }
+
+    #[test]
+    fn nor_one_that_falls_past_its_mapping_with_app() {
+        let (root, mut policy) = (certify("root", None, 2), with_apps());
+        let near = certify("near", Some(&root), 0);
+        add(&mut policy, &root, "Bill/*,app=bill");
+        let apply = |own| as_shop(&policy, near.der(), "{app}/*", own);
+        assert!(
+            apply("Bill/*,app=shop")
+                .unwrap_err()
+                .contains("would take clients")
+        );
+        assert!(apply("shop/api,app=shop,write").is_ok());
     }
 
     #[test]

@@ -184,7 +184,7 @@ impl Planner<'_> {
     fn steps_of(&mut self, action: &Action) -> Planned {
         // A revocation may have overtaken the order since its command checked this.
         if self.view.format >= Format::V6 {
-            crate::overlap::check_order(self.policy, action).map_err(Refusal::Unfit)?;
+            crate::overlap::check_logged_order(self.policy, action).map_err(Refusal::Unfit)?;
         }
         match action {
             Action::CreateApps(apps) => self.create_apps_together(apps),

@@ -3,7 +3,7 @@
 use kedge_core::{
     format::Format,
     ids::Hash,
-    policy::{ClientCa, Mappings},
+    policy::{ClientCa, Mappings, UriMapping},
 };
 
 use super::plan::Planner;
@@ -37,12 +37,23 @@ impl Planner<'_> {
             return;
         }
         self.note_shadows(new);
+        let (now, none) = (
+            policy.client_cas.get(&Hash::of_bytes(&new.der)),
+            Mappings::default(),
+        );
+        let (mappings, old) = (
+            new.uris.mappings(),
+            now.map_or(&none, |it| it.uris.mappings()),
+        );
+        self.takes_away(held_back(old, mappings));
         if under.is_empty() && policy.revoked_cas.is_empty() {
             return;
         }
-        let now = policy.client_cas.get(&Hash::of_bytes(&new.der));
-        let gained = (new.uris.mappings())
-            .without(now.map_or(&Mappings::default(), |it| it.uris.mappings()));
+        // With other roots, each mapping has other clients.
+        let gained = match now.is_some_and(|it| it.roots().eq(new.roots())) {
+            true => mappings.without(old),
+            false => mappings.clone(),
+        };
         for (id, other) in under {
             self.takes_away(gained.iter().flat_map(|own| {
                 let first = other.uris.mappings().overriding(own);
@@ -68,7 +79,10 @@ impl Planner<'_> {
         let (policy, none) = (self.policy, Mappings::default());
         let now = policy.client_cas.get(&Hash::of_bytes(&new.der));
         let (mappings, old) = (new.uris.mappings(), now.map(|it| it.uris.mappings()));
-        let mut passed = (old.map(|it| mappings.apps_passed_over(it))).unwrap_or_default();
+        // An app may have been made while this CA was revoked.
+        let is_revoked = policy.revoked_cas.contains_key(&Hash::of_bytes(&new.der));
+        let before = old.or(is_revoked.then_some(&none));
+        let mut passed = (before.map(|it| mappings.apps_passed_over(it))).unwrap_or_default();
         for (_, other) in above {
             passed
                 .extend(mappings.apps_passed_over_in(other.uris.mappings(), old.unwrap_or(&none)));
@@ -110,4 +124,17 @@ impl Planner<'_> {
             }));
         }
     }
+}
+
+/// Where another app's mapping, which stays, keeps clients from a new one.
+fn held_back<'a>(old: &'a Mappings, new: &'a Mappings) -> impl Iterator<Item = String> {
+    let plain = |it: &UriMapping| it.app.is_some() && !it.is_choice;
+    let kept = old.iter().filter(move |it| plain(it));
+    let kept = kept.filter_map(|it| Some((new.position(it)?, it)));
+    kept.flat_map(move |(place, first)| {
+        let later = new.overriding(first).filter(move |&(at, own)| {
+            at > place && plain(own) && own.app != first.app && !old.contains(own)
+        });
+        later.map(move |(_, own)| format!("the mapping {own}, where {first} would match first"))
+    })
 }
