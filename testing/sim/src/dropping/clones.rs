@@ -37,6 +37,7 @@ fn known_issue_a_process_that_ran_on_does_not_know_what_its_twin_stored() {
         world.run_for(SECOND)?;
         let old = copy_disks(&world, world.replicas());
         let disk = (*world.machines[doubled].disk).clone();
+        world.machines[doubled].tampered_at = Some(world.now);
         // The host runs the twin's clock, and puts the first one's back afterwards.
         let stopped = world.machines[doubled].clock.clone();
         world.machines[doubled].clock.mend(world.now);
