@@ -83,7 +83,8 @@ fn a_member_that_cannot_read_its_log_answers_with_its_mark_unless_that_is_old() 
         world.cut_power(0..6);
         for (name, bytes) in disk.contents() {
             if name.starts_with("log-") && !bytes.is_empty() {
-                disk.wear_out(&name, bytes.len() - 1);
+                // Its last byte may be a value's, which nobody needs to find the log's end.
+                disk.wear_out(&name, 0);
             }
         }
         if let Some((name, bytes)) = old.filter(|_| is_old) {
