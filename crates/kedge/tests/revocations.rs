@@ -129,3 +129,15 @@ fn a_mistyped_revocation_fails_in_a_script_too() {
     let codes = [("", "0"), ("--issued-elsewhere", "0"), ("", "1")].map(|it| revoke(it.0, it.1));
     assert_eq!(codes, [3, 0, 0].map(Some));
 }
+
+#[expect(dead_code, reason = "its `main` only prints")]
+#[path = "../examples/revocations.rs"]
+mod example;
+
+#[test]
+fn the_example_that_measures_revocations_takes_a_new_admins_profile() {
+    let cluster = Cluster::start();
+    let profile = cluster.manifest.admin.to_str().unwrap();
+    let said = example::measure(&[profile, "demo", "10", "1"].map(String::from)).unwrap();
+    assert!(said.starts_with("10 orders, 0 not done"), "{said}");
+}
