@@ -356,3 +356,27 @@ async fn a_witness_takes_nothing_from_a_link_that_is_no_replicas() {
     curl.args(["readyz", "metrics"].map(|it| format!("{}/{it}", witness.metrics)));
     assert!(curl.run().ok().contains("kedge_witness_replicas 3"));
 }
+
+/// A folder in the place of its draft fails that write as a full disk would.
+#[test]
+fn a_witness_starts_although_it_can_make_no_file() {
+    let mut cluster = start();
+    let witnesses = cluster.manifest.witnesses[..2].to_vec();
+    for witness in &witnesses {
+        cluster.kill(witness);
+        fs::create_dir_all(witness.data.join("id.new/in-the-way")).unwrap();
+    }
+    fs::remove_file(witnesses[1].data.join("id")).unwrap();
+    witnesses.iter().for_each(|it| cluster.restart(it));
+    cluster.kill(&cluster.manifest.witnesses[2].clone());
+    put(&cluster, "value");
+    let is_warned = |it: &Server| {
+        fs::read_to_string(&it.log)
+            .unwrap()
+            .contains("cannot write")
+    };
+    assert_eq!(
+        Vec::from_iter(witnesses.iter().map(is_warned)),
+        [false, true]
+    );
+}

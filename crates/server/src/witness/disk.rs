@@ -40,14 +40,24 @@ impl Disk {
             (&file).take(FILE_BYTES as u64).read_to_end(&mut bytes)?;
             let contents = Contents::read(&bytes)?;
             let key = BootKey::from_pkcs8(&contents.key).ok_or(FileError::Damaged)?;
-            put(&folder, ID_FILE, format!("{}\n", key.id()).as_bytes())?;
+            let id = format!("{}\n", key.id()).into_bytes();
+            // It needs no room otherwise, so a full disk must not keep it down.
+            if (folder.read(ID_FILE, id.len() as u64)).ok().as_ref() != Some(&id)
+                && let Err(error) = put(&folder, ID_FILE, &id)
+            {
+                tracing::warn!(%error, "cannot write the file `{ID_FILE}`; check the disk");
+            }
             anyhow::Ok((Self { file, contents }, key))
         };
-        open().with_context(|| {
-            format!(
-                "cannot use {}. Never put a copy back: if it is lost, empty the folder, and give the new id to `kedge witness set`",
-                home.path().join(RECORD_FILE).display()
-            )
+        open().map_err(|error| {
+            let advice = match error.downcast_ref() {
+                Some(FileError::Damaged) => {
+                    "Never put a copy back: if it is lost, empty the folder, and give the new id to `kedge witness set`"
+                }
+                _ => "Check the disk and its room, and keep the folder",
+            };
+            let path = home.path().join(RECORD_FILE);
+            error.context(format!("cannot use {}. {advice}", path.display()))
         })
     }
 
