@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::{
     StateMachine,
     context::{Context, Motive},
+    duty::SlotSet,
     membership::{MAX_SLOTS, Membership, NodeId, slot_of},
 };
 
@@ -52,7 +53,9 @@ impl Placement {
             .collect();
         measured.push((me, cx.peers.round_trips()));
         let handicap = |id| cx.handicap(cx.peers.with_id(id).map_or(cx.me, |(peer, _)| peer));
-        let cost_of = |id| Some(cost(id, &measured, cx.slots)?.saturating_add(handicap(id)));
+        let running = cx.peers.heard_by_any();
+        let cost_of =
+            |id| Some(cost(id, &measured, running, cx.slots)?.saturating_add(handicap(id)));
 
         let fit = others().filter(|report| report.fit_to_lead && is_caught_up(report.id));
         self.successors = fit
@@ -92,7 +95,12 @@ impl Placement {
 
 /// The round trip to a majority, which every commit waits for, plus half that to the farthest voter, whose confirms
 /// wait for the leader. `None` if it can't reach a majority.
-fn cost(id: NodeId, measured: &[(NodeId, RoundTrips)], slots: u8) -> Option<Duration> {
+fn cost(
+    id: NodeId,
+    measured: &[(NodeId, RoundTrips)],
+    running: SlotSet,
+    slots: u8,
+) -> Option<Duration> {
     let (_, own) = measured.iter().find(|&&(voter, _)| voter == id)?;
     let between = |(other, theirs): &(NodeId, RoundTrips)| {
         let (there, back) = (
@@ -104,7 +112,12 @@ fn cost(id: NodeId, measured: &[(NodeId, RoundTrips)], slots: u8) -> Option<Dura
     };
     let mut round_trips: Vec<_> = measured.iter().filter_map(between).collect();
     // A voter that others hear and this one doesn't is as bad as a very distant one.
-    let unreached = (measured.len() - 1).saturating_sub(round_trips.len()) as u32;
+    let unreached = (measured.len() - 1).saturating_sub(round_trips.len());
+    // † Those that the leader does not hear too, or it would keep a bare quorum, in which one wrong clock casts doubt.
+    let is_measured = |slot: u8| measured.iter().any(|(id, _)| slot_of(*id) == slot);
+    let beyond = (0..slots).filter(|&slot| running.has(slot) && !is_measured(slot));
+    let unreached =
+        (unreached + beyond.filter(|&it| own[usize::from(it)].is_none()).count()) as u32;
     round_trips.push(Duration::ZERO);
     round_trips.sort_unstable();
     let farthest = *round_trips.last()? / 2 + Duration::from_secs(1) * unreached;
