@@ -100,11 +100,6 @@ impl Log {
         is_late && self.sealer.get().inspect(|it| it.unpark()).is_some()
     }
 
-    /// A simulator's is not.
-    pub fn is_kept(&self) -> bool {
-        self.sealer.get().is_some()
-    }
-
     /// Once all that was taken is in a reported head.
     pub(crate) fn note_sealed(&self) {
         let state = self.state.lock();

@@ -55,6 +55,10 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    pub fn hung_disk() -> Self {
+        Self::Disk("a sync does not end".into())
+    }
+
     /// Whether the process can never have a slot again.
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Revoked | Self::Replaced | Self::Removed)
@@ -66,6 +70,10 @@ impl Refusal {
             Self::Rejected(why) => *why == Self::Stranger.to_string(),
             other => *other == Self::Stranger,
         }
+    }
+
+    pub fn with_remedy(&self) -> String {
+        format!("{self}; {}", self.remedy())
     }
 
     pub fn remedy(&self) -> &'static str {
@@ -101,6 +109,12 @@ impl Refusal {
         }
     }
 }
+
+/// The reason and the remedy. It is no [`Refusal`], since derives and writes may go on.
+pub const LATE_TRAIL: (&str, &str) = (
+    "its reads wait until the registry has recorded its audit trail",
+    "if this lasts, check the replicas' disks, and this node's clock",
+);
 
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
@@ -197,6 +211,9 @@ pub struct Report {
     /// The floor of the last block that its disk marks as anchored. It objects to a registry that lacks this epoch.
     #[serde(with = "crate::format::since_7")]
     pub marked_epoch: u64,
+    /// Whether it refuses reads, since the registry has not anchored its audit trail in time.
+    #[serde(with = "crate::format::since_8")]
+    pub is_trail_late: bool,
 }
 
 /// Who has left a node's pings unanswered for some seconds.
@@ -277,4 +294,11 @@ impl RefusedLogins {
 pub struct Waits {
     pub sync_ms: u64,
     pub confirm_ms: u64,
+}
+
+impl Waits {
+    /// Whether its disk hangs, or is as good as that. No write waits so long.
+    pub fn is_disk_hung(&self) -> bool {
+        u128::from(self.sync_ms) >= crate::limits::DEADLINE.as_millis()
+    }
 }

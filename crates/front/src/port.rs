@@ -6,7 +6,6 @@ use kedge_core::{
     bearer::Signers,
     limits::DEADLINE,
     log::{Block, Header},
-    status::Refusal,
     trust::TrustRoot,
     usage::{OldClient, SlowRequest, Usages},
 };
@@ -176,7 +175,7 @@ impl Front {
 
     /// Why clients should go elsewhere, if they should.
     pub fn serving(&self) -> Result<(), String> {
-        verdict(self.service.plain_refusal().as_ref())?;
+        self.service.aversion().map_or(Ok(()), Err)?;
         match self.service.gate.is_starved() {
             true => {
                 Err("its CPU or disk is far slower than those of its region's other nodes".into())
@@ -187,13 +186,14 @@ impl Front {
 
     /// Why a rolling restart must wait for this node, if it must.
     pub fn ready(&self) -> Result<(), String> {
-        verdict(self.service.unreadiness().as_ref())
+        self.service.unreadiness().map_or(Ok(()), Err)
     }
 
     /// Why this process will never serve again, if it will not.
     pub fn healthy(&self) -> Result<(), String> {
         let standing = self.service.gate.standing();
-        verdict(standing.refusal().filter(|it| it.is_final()))
+        let refusal = standing.refusal().filter(|it| it.is_final());
+        refusal.map_or(Ok(()), |it| Err(it.with_remedy()))
     }
 
     /// Tells clients to move, answers what they still send, and returns when they have gone and the
@@ -246,8 +246,4 @@ impl Front {
             }
         }
     }
-}
-
-fn verdict(refusal: Option<&Refusal>) -> Result<(), String> {
-    refusal.map_or(Ok(()), |it| Err(format!("{it}; {}", it.remedy())))
 }

@@ -21,7 +21,23 @@ use crate::{
 
 /// The other replicas repeat their word of a clone twice in this time.
 const CLONE_LAPSES: Duration = Duration::from_millis(1200);
-const HUNG_AFTER: Duration = Duration::from_secs(3);
+/// Two such syncs in a row make a write late. Twice that holds up the audit trails, and so reads.
+const SLOW_SYNC: Duration = Duration::from_secs(1);
+/// So that one large snapshot is no finding.
+const SLOW_FOR: Duration = Duration::from_secs(2);
+
+/// When this replica's syncs were first and last seen to be slow, with no quick spell between.
+#[derive(Default)]
+pub(crate) struct SlowSyncs(Option<(Duration, Duration)>);
+
+impl SlowSyncs {
+    pub fn review(&mut self, writing_for: Duration, now: Duration) {
+        self.0.take_if(|(_, last)| now > *last + 2 * SLOW_SYNC);
+        if writing_for >= SLOW_SYNC {
+            self.0 = Some((self.0.map_or(now, |(first, _)| first), now));
+        }
+    }
+}
 
 impl Registry {
     /// Only a status shows it. `address` is one of those in the configuration.
@@ -101,10 +117,10 @@ impl Registry {
     }
 
     pub(crate) fn has_hung_disk(&self) -> bool {
-        self.group.status().writing_for >= HUNG_AFTER
+        (self.slow_syncs.0).is_some_and(|(first, last)| last >= first + SLOW_FOR)
     }
 
-    /// The slots whose disks hang.
+    /// The slots whose disks hang, or are very slow.
     pub(crate) fn stalled(&self, processes: &[ProcessStatus]) -> Vec<u8> {
         let is_hung = |it: &&ProcessStatus| match IncarnationId(it.peer.incarnation) {
             id if id == self.id => self.has_hung_disk(),
@@ -202,8 +218,12 @@ impl Registry {
     }
 
     fn is_storing(&self, slot: &Slot) -> bool {
-        self.seated(slot)
-            .is_some_and(|it| it.is_storing(self.now()))
+        let is_hung = |it: &Seated| {
+            it.report
+                .as_ref()
+                .is_some_and(|it| it.0.waits.is_disk_hung())
+        };
+        (self.seated(slot)).is_some_and(|it| it.is_storing(self.now()) && !is_hung(it))
     }
 
     fn node(&self, slot: &Slot) -> NodeStatus {
@@ -227,7 +247,7 @@ impl Registry {
         let spare = |storing: usize, of: usize| storing as i32 - (of / 2 + 1) as i32;
         let regions: BTreeSet<_> = view.slots.values().map(|slot| &slot.region).collect();
         let is_critical = |region: &&String| {
-            let elsewhere = |slot: &Slot| slot.region != **region;
+            let elsewhere = |slot: &Slot| slot.region != **region && self.is_storing(slot);
             !view.is_quorum(&self.census.storers(view, self.now(), elsewhere))
         };
         // With members in three regions, those that store a block must span two.

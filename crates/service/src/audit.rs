@@ -36,7 +36,7 @@ impl Log {
 
     pub fn is_overdue(&self) -> bool {
         // † What is sealed but not anchored can still be cut off unnoticed.
-        let is_unanchored = self.gate.is_trail_unanchored() && self.log.is_kept();
+        let is_unanchored = self.gate.is_trail_unanchored();
         self.log.is_overdue(self.gate.time_ms()) || is_unanchored
     }
 

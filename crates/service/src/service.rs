@@ -16,7 +16,7 @@ use kedge_core::{
     ids::AppName,
     log::{Block, Header},
     named::ParsedKeys,
-    status::Refusal,
+    status::{LATE_TRAIL, Refusal},
     usage::{Refusals, SlowRequest, Usages},
 };
 use kedge_node::{Gate, Reply, Request};
@@ -151,13 +151,28 @@ impl Service {
         self.refusal().or(is_cut_off.then_some(Refusal::NoRegistry))
     }
 
+    /// Why it does not take all of derives, reads and writes, and what to do. For its load balancer.
+    pub fn aversion(&self) -> Option<String> {
+        let (why, remedy) = LATE_TRAIL;
+        // † Or it would pass its probes, and refuse every read.
+        let late = || (self.gate.is_trail_unanchored()).then(|| format!("{why}; {remedy}"));
+        self.plain_refusal()
+            .map(|it| it.with_remedy())
+            .or_else(late)
+    }
+
     /// Why a rolling restart must not go on to the next node.
-    pub fn unreadiness(&self) -> Option<Refusal> {
+    pub fn unreadiness(&self) -> Option<String> {
         let own = self.gate.standing().refusal().cloned();
         // † A node that serves through its peers does not stand in for one of them.
-        self.plain_refusal()
-            .or(own.filter(|_| !self.gate.is_spare()))
-            .or((!self.gate.do_writes_commit()).then_some(Refusal::NoMajority))
+        let own = own.filter(|_| !self.gate.is_spare());
+        // † Nor does one that stores nothing.
+        let own = own.or_else(|| self.gate.hung_disk());
+        let all = (!self.gate.do_writes_commit()).then_some(Refusal::NoMajority);
+        let refusal = self.plain_refusal().or(own).or(all);
+        refusal
+            .map(|it| it.with_remedy())
+            .or_else(|| self.aversion())
     }
 
     pub fn begin_draining(&self) {

@@ -6,6 +6,8 @@ pub struct Tuning {
     pub(crate) segment_bytes: u64,
     /// However small the index, the log grows by this much between checkpoints. As much garbage is let be.
     pub(crate) slack_bytes: u64,
+    /// A full or hung disk may cost this much memory: two minutes of writes at a thousand a second.
+    pub(crate) unsynced_bytes: u64,
     /// What one damaged byte of a checkpoint costs.
     pub(crate) checkpoint_frame_bytes: usize,
     pub(crate) history_blocks: usize,
@@ -32,6 +34,7 @@ impl Default for Tuning {
         Self {
             segment_bytes: 64 << 20,
             slack_bytes: 16 << 20,
+            unsynced_bytes: 128 << 20,
             checkpoint_frame_bytes: 16 << 10,
             history_blocks: 1 << 18,
             history_bytes: 64 << 20,
@@ -52,6 +55,7 @@ impl Tuning {
         Self {
             segment_bytes: 8 << 10,
             slack_bytes: 16 << 10,
+            unsynced_bytes: 128 << 20,
             checkpoint_frame_bytes: 1 << 10,
             history_blocks: 32,
             history_bytes: 32 << 10,
@@ -69,6 +73,14 @@ impl Tuning {
     pub fn keeping(history_bytes: u64) -> Self {
         Self {
             history_bytes,
+            ..Self::default()
+        }
+    }
+
+    /// For simulations: takes no more blocks once this much waits for the disk.
+    pub fn holding(unsynced_bytes: u64) -> Self {
+        Self {
+            unsynced_bytes,
             ..Self::default()
         }
     }

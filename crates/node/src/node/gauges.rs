@@ -47,9 +47,10 @@ impl Node {
     }
 
     pub(super) fn measure_disks(&mut self) {
-        let is_unsynced = self.disk.ledger().is_some_and(|it| !it.store.is_synced());
+        let unsynced = self.disk.ledger().filter(|it| !it.store.is_synced());
         let since = self.gauges.unsynced_since.unwrap_or(self.cx.now);
-        self.gauges.unsynced_since = is_unsynced.then_some(since);
+        // Under steady writes, some are always waiting for the next sync.
+        self.gauges.unsynced_since = unsynced.map(|it| since.max(it.synced_from));
         // The store's upkeep wakes the node as often.
         let Some(ledger) = self
             .disk

@@ -143,7 +143,7 @@ impl Node {
             return error.map(failed).or(is_opening.then_some(Refusal::Opening));
         };
         let is_hung = self.gauges.syncing_for(self.cx.now) >= HUNG_AFTER;
-        let hung = || is_hung.then(|| Refusal::Disk("a sync does not end".into()));
+        let hung = || is_hung.then(Refusal::hung_disk);
         ledger.disk_error().map(failed).or_else(hung)
     }
 }

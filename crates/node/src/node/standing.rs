@@ -7,6 +7,7 @@ use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
 use kedge_core::{
     branches::Cause,
+    format::Format,
     ids::AppId,
     status::{Refusal, Report, Served, Unheard, Waits},
     timing::OUT_OF_TOUCH,
@@ -108,6 +109,7 @@ impl Node {
             self.cx.gate.out_of_touch.store(out_of_touch, SeqCst);
         }
         let is_caught_up = self.is_caught_up();
+        let drops_blocks = self.review_disk();
         let published = &mut self.published;
         if (&refusal, could_sequence, stalled_term)
             != (
@@ -143,7 +145,7 @@ impl Node {
         // A write's outcome comes in a block, so it needs no state.
         let gets_blocks = is_caught_up && refusal != Some(Refusal::DataMissing);
         let helps = may_borrow && gets_blocks && !published.seeds.lacks_any(&self.cx.view);
-        let write_refusal = refusal.clone().filter(|_| !helps);
+        let write_refusal = refusal.clone().filter(|_| !helps).or(drops_blocks);
         if has_new_seeds
             || (&write_refusal, may_borrow) != (&published.write_refusal, published.may_borrow)
             || (&derive_refusal, &refusal, epoch)
@@ -173,6 +175,28 @@ impl Node {
         self.review_commits();
     }
 
+    /// Returns why it would see no write's outcome, if its disk is the reason.
+    fn review_disk(&self) -> Option<Refusal> {
+        let (gate, is_hung) = (&self.cx.gate, self.waits().is_disk_hung());
+        if is_hung != gate.is_disk_hung.load(SeqCst) {
+            gate.is_disk_hung.store(is_hung, SeqCst);
+        }
+        // † It takes no more blocks then, so each write would apply, and time out here.
+        let is_full = self.disk.ledger().is_some_and(|it| !it.store.has_room());
+        gate.hung_disk().filter(|_| is_full)
+    }
+
+    fn waits(&self) -> Waits {
+        let waits = self.disk.ledger().map(|it| Waits {
+            sync_ms: it
+                .usual_sync
+                .max(self.gauges.syncing_for(self.cx.now))
+                .as_millis() as u64,
+            confirm_ms: self.rounds.usual().as_millis() as u64,
+        });
+        waits.unwrap_or_default()
+    }
+
     fn review_commits(&self) {
         let (gate, stored) = (&self.cx.gate, self.knowledge.stamp.stored);
         // † Otherwise a rolling restart goes on, and a probe shows nothing, while no write can commit.
@@ -193,13 +217,6 @@ impl Node {
 
     pub(super) fn report(&self) -> Report {
         let served = self.cx.gate.served.load_full();
-        let waits = self.disk.ledger().map(|it| Waits {
-            sync_ms: it
-                .usual_sync
-                .max(self.gauges.syncing_for(self.cx.now))
-                .as_millis() as u64,
-            confirm_ms: self.rounds.usual().as_millis() as u64,
-        });
         let store = self.disk.ledger().map(|it| &*it.store);
         let refusal = self.published.refusal.clone();
         // The registry takes these two, or a height, for a joiner's word that it stores blocks, unless it is idle.
@@ -207,17 +224,18 @@ impl Node {
         let is_idle = self.join.is_idle();
         Report {
             saved_epoch: self.knowledge.saved_epoch,
-            marked_epoch: match self.cx.view.format >= kedge_core::format::Format::V7 {
+            marked_epoch: match self.cx.view.format >= Format::V7 {
                 true => self.marks.epoch,
                 false => 0,
             },
+            is_trail_late: self.cx.view.format >= Format::V8 && self.rounds.trail.is_late(),
             lacks_newest: self.published.seeds.lacks_newest(&self.cx.view),
             unheard: Unheard {
                 replicas: self.replicas.unheard(self.cx.now),
                 peers: self.relay.contacts.unheard(&self.cx),
             },
             served: served.map(|it| Box::new(Served::clone(&it))),
-            waits: waits.unwrap_or_default(),
+            waits: self.waits(),
             refusal,
             is_idle: is_idle && is_behind,
             lag: self.cx.gate.counters.lag(),

@@ -72,6 +72,7 @@ pub struct Gate {
     pub(crate) is_behind: AtomicBool,
     pub(crate) is_spare: AtomicBool,
     pub(crate) do_writes_commit: AtomicBool,
+    pub(crate) is_disk_hung: AtomicBool,
     pub(crate) is_verdict_wanted: AtomicBool,
     pub(crate) audit_keys: ArcSwap<Vec<AuditKey>>,
     /// All that this process has been given, each before its key.
@@ -266,6 +267,7 @@ impl Gate {
             is_behind: AtomicBool::new(false),
             is_spare: AtomicBool::new(false),
             do_writes_commit: AtomicBool::new(false),
+            is_disk_hung: AtomicBool::new(false),
             is_verdict_wanted: AtomicBool::new(false),
             audit_keys: ArcSwap::default(),
             audit_deposits: ArcSwap::default(),
@@ -382,6 +384,11 @@ impl Gate {
     /// Whether a majority has lately stored a block. A node may serve reads and keys without that.
     pub fn do_writes_commit(&self) -> bool {
         self.do_writes_commit.load(SeqCst)
+    }
+
+    /// Set while it stores nothing, although it may still serve from memory.
+    pub fn hung_disk(&self) -> Option<Refusal> {
+        self.is_disk_hung.load(SeqCst).then(Refusal::hung_disk)
     }
 
     pub(crate) fn note_borrowed(&self, version: u64) {

@@ -51,6 +51,7 @@ pub(crate) struct Round {
     pub started_at: Duration,
     /// The replica that was asked, until it has been given up on. Its answer still counts then.
     awaited: Option<u8>,
+    has_report: bool,
     pub known: Known,
     spent_before: i64,
 }
@@ -138,7 +139,12 @@ impl Rounds {
     pub fn give_up_on(&mut self, slot: u8, replicas: &mut Replicas, now: Duration) {
         replicas.failed(slot, now);
         for round in &mut self.open {
-            self.wanted |= round.awaited.take_if(|asked| *asked == slot).is_some();
+            let is_lost = round.awaited.take_if(|asked| *asked == slot).is_some();
+            self.wanted |= is_lost;
+            // † While it asks the replicas in turn, each report could fall to the same dead one.
+            if is_lost && round.has_report {
+                self.reported_at = Duration::ZERO;
+            }
         }
     }
 
@@ -181,6 +187,7 @@ impl Rounds {
             id,
             started_at: cx.now,
             awaited: Some(slot),
+            has_report: report.is_some(),
             known,
             spent_before: cx.gate.spent(),
         });

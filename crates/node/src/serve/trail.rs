@@ -10,6 +10,8 @@ use crate::context::Context;
 const ANCHORED_WITHIN_MS: u64 = 4000;
 /// By then the replica that is asked should have named it, and there is still time to go by the others.
 const SLOW_AFTER_MS: u64 = 1500;
+/// Two replicas' readings of one moment may differ by this, which must not add up.
+const JITTER_MS: u64 = 500;
 /// The longest between two reports, in cluster time.
 const REPORTED_WITHIN_MS: u64 = 1000;
 
@@ -23,8 +25,28 @@ pub(crate) struct Trail {
     anchored: Option<AuditHead>,
     /// Whether the registry knows that this process has a trail, or could not have said so.
     is_known: bool,
-    /// Cluster time at the last confirm.
-    now_ms: u64,
+    elapsed: Elapsed,
+}
+
+/// How much time the confirms have shown to pass. While it is in doubt, either end of its span may be the true clock's.
+#[derive(Default)]
+struct Elapsed {
+    ms: u64,
+    /// Each end's last reading, and the time that it has counted.
+    ends: [(u64, u64); 2],
+}
+
+impl Elapsed {
+    fn advance(&mut self, readings_ms: [u64; 2]) {
+        for ((last_ms, counted_ms), read_ms) in self.ends.iter_mut().zip(readings_ms) {
+            *counted_ms = counted_ms.saturating_add(read_ms).saturating_sub(*last_ms);
+            (*last_ms, self.ms) = (read_ms, self.ms.max(*counted_ms));
+        }
+        // An end that stood still or fell is not to hold the count up once it is the true one.
+        for (_, counted_ms) in &mut self.ends {
+            *counted_ms = self.ms.saturating_sub(JITTER_MS).max(*counted_ms);
+        }
+    }
 }
 
 impl Trail {
@@ -49,8 +71,12 @@ impl Trail {
         self.waited_ms() >= SLOW_AFTER_MS
     }
 
+    pub fn is_late(&self) -> bool {
+        self.waited_ms() > ANCHORED_WITHIN_MS
+    }
+
     fn waited_ms(&self) -> u64 {
-        (self.unanchored.front()).map_or(0, |it| self.now_ms.abs_diff(it.1))
+        (self.unanchored.front()).map_or(0, |it| self.elapsed.ms - it.1)
     }
 
     pub fn on_confirmed(
@@ -64,10 +90,14 @@ impl Trail {
             return cx.gate.is_trail_unanchored.store(false, SeqCst);
         }
         // † A log that anchors nothing stops cluster time too.
-        self.now_ms = now.map_or(time_ms, |it| it.earliest_ms);
+        let earliest_ms = now.map_or(time_ms, |it| it.earliest_ms);
+        // † With one replica silent, the earliest goes by another's clock alone, and its host can slow that.
+        let latest_ms = now.map_or(time_ms, |it| it.latest_ms);
+        self.elapsed.advance([earliest_ms, latest_ms]);
         let last = self.unanchored.back().map(|it| it.0).or(self.anchored);
         let sealed = cx.gate.audit_head().filter(|it| Some(*it) != last);
-        self.unanchored.extend(sealed.map(|it| (it, self.now_ms)));
+        self.unanchored
+            .extend(sealed.map(|it| (it, self.elapsed.ms)));
         self.on_anchored(anchored, cx);
     }
 
@@ -80,7 +110,7 @@ impl Trail {
             (self.anchored, self.is_known) = (Some(head), true);
         }
         // † Hosts can keep the reports from the registry's leader, or stop the clock by which it anchors them.
-        let is_late = self.waited_ms() > ANCHORED_WITHIN_MS;
+        let is_late = self.is_late();
         // † Or a host could boot a node, read and kill it, and its trail would pass for whole.
         let is_unanchored = is_late || !self.is_known;
         // Clients' threads share its cache line.

@@ -173,3 +173,46 @@ fn a_replica_that_is_asked_for_a_derives_sake_gets_the_report_too() {
     let slots = Vec::from_iter(reports(&script).iter().map(|it| it.0));
     assert_eq!(slots, [usual, slot]);
 }
+
+/// Of two replicas' clocks one is true. The other is slow, stands still far ahead, or changes sides.
+#[test]
+fn no_one_clock_stops_the_count_while_the_time_is_in_doubt() {
+    let others: [fn(u64) -> u64; 3] = [|_| 0, |_| 60_000, |ms| if ms < 3000 { 7000 } else { 0 }];
+    for other in others {
+        let mut script = Script::serving();
+        script.node.gate().set_audit_head(head(1, 1));
+        let first_wait = (0..).step_by(250).take(60).find(|&ms| {
+            let [true_ms, other_ms] = [ms, other(ms)].map(|it| script.stamp.time_ms + it);
+            let now = Span {
+                earliest_ms: true_ms.min(other_ms),
+                latest_ms: true_ms.max(other_ms),
+            };
+            waits_after(&mut script, None, Some(now))
+        });
+        // Each leap of the other costs up to half a second, and a step.
+        assert!(first_wait.is_some_and(|it| (4000..=5500).contains(&it)));
+    }
+}
+
+#[test]
+fn replicas_whose_readings_differ_a_little_do_not_hurry_the_count() {
+    let mut script = after_waiting(0);
+    for turn in 0..100 {
+        let ms = script.stamp.time_ms + turn % 2 * 400;
+        let now = Span {
+            earliest_ms: ms,
+            latest_ms: ms,
+        };
+        assert!(!waits_after(&mut script, None, Some(now)));
+    }
+}
+
+#[test]
+fn a_report_to_a_silent_replica_is_sent_again_with_the_next_round() {
+    let mut script = Script::serving();
+    script.now += SECOND / 4;
+    let first = script.begin_round();
+    let is_next = |it: &(u8, Confirm)| it.1.id == first.id + 1;
+    script.pass(SECOND / 5);
+    assert!(first.report.is_some() && reports(&script).iter().any(is_next));
+}

@@ -1,6 +1,9 @@
 //! How much of the applied state most witnesses have confirmed.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use kedge_consensus::Position;
 use kedge_core::witnesses::WitnessId;
@@ -10,6 +13,8 @@ use crate::state::{Footing, State};
 
 /// Beyond this, while they are down, each state takes the place of the one before.
 const MAX_WAITING: usize = 4096;
+/// Longer than a witness that has just come back needs to be heard, and told.
+const LAGS_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Cover {
@@ -19,6 +24,9 @@ pub(crate) struct Cover {
     covered: Option<Progress>,
     /// The position that covers the newest state.
     newest: Position,
+    /// When each witness last reached what it was then owed, and what it has been owed since.
+    owed: BTreeMap<WitnessId, (Duration, Position)>,
+    followed_at: Duration,
 }
 
 struct Waiting {
@@ -47,6 +55,7 @@ impl Cover {
                 ..Self::default()
             };
         }
+        self.followed_at = now;
         // † A commit's term is no later than this one. A log of an earlier term may lack the entry, whatever its index.
         let Some(needs) = term.map(|term| Position {
             term,
@@ -80,6 +89,18 @@ impl Cover {
         while let Some(it) = self.waiting.pop_front_if(is_covered) {
             self.covered = Some(it.progress);
         }
+        let ids = || state.witnesses().all().map(|it| it.id);
+        self.owed.retain(|id, _| ids().any(|it| it == *id));
+        for id in ids() {
+            if (self.owed.get(&id)).is_none_or(|it| reaches(&id, it.1, state, records)) {
+                self.owed.insert(id, (self.followed_at, self.newest));
+            }
+        }
+    }
+
+    /// One whose disk hangs goes on answering, with the last record that it has stored.
+    pub fn lags(&self, id: &WitnessId) -> bool {
+        (self.owed.get(id)).is_some_and(|it| self.followed_at >= it.0 + LAGS_AFTER)
     }
 
     /// The position that would cover all that waits.

@@ -10,7 +10,8 @@ impl Registry {
         let (state, it) = (self.state(), &self.witnessing);
         let each = state.witnesses().all().map(|witness| WitnessStatus {
             witness: witness.clone(),
-            answers: it.records.answers(&witness.id, self.now()),
+            // † Or a status would count on it, and the loss of one more would stop all writes.
+            answers: it.records.answers(&witness.id, self.now()) && !it.cover.lags(&witness.id),
         });
         WitnessReport {
             each: each.collect(),

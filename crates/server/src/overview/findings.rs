@@ -327,8 +327,11 @@ fn is_data_lost<'a>(nodes: impl Iterator<Item = (bool, Option<&'a Refusal>)>) ->
 fn of_majority(status: &Status, nodes: &[Node]) -> Option<Finding> {
     let margin = &status.margin;
     let min_nodes = count(status.view.policy.min_nodes.into(), "key node");
-    let restore =
-        "bring back the silent members, or run `kedge node remove` on those that are gone for good";
+    let restore = super::links::mend_nodes_disks(status).unwrap_or_else(|| {
+        "bring back the silent members, or run `kedge node remove` on those that are gone for good"
+            .into()
+    });
+    let (restore, slow_log) = (restore.as_str(), super::links::mend_replicas_disks(status));
     let all_up = margin.members_storing == margin.members;
     let stalled = status.anchor_age_ms.is_none_or(|age| age > STALLED_MS);
     // An empty registry does not know of the secret, and the recovery says what it waits for.
@@ -354,13 +357,11 @@ fn of_majority(status: &Status, nodes: &[Node]) -> Option<Finding> {
         finding(Health::Down, format!("a majority needs {short}"), remedy)
     } else if stalled {
         let remedy = "if this lasts, check the network between the key nodes, and their disks";
+        let remedy = slow_log.as_deref().unwrap_or(remedy);
         finding(Health::Down, "no block is being anchored", remedy)
     } else if !nodes.iter().any(|node| node.serving) {
-        finding(
-            Health::Down,
-            "no key node serves",
-            "follow the nodes' remedies",
-        )
+        let remedy = slow_log.as_deref().unwrap_or("follow the nodes' remedies");
+        finding(Health::Down, "no key node serves", remedy)
     } else if margin.spare == 0 {
         let remedy = if all_up { "add key nodes" } else { restore };
         finding(

@@ -21,12 +21,44 @@ pub fn findings(status: &Status) -> Vec<Finding> {
         finding(health(running.len()), problem, MEND)
     });
     let stalled = status.stalled_replicas.iter().map(|slot| {
-        let problem = format!("registry slot {slot} stores nothing new");
+        let problem =
+            format!("registry slot {slot} stores nothing new, or takes over a second to sync");
         finding(health(running.len()), problem, "mend or replace its disk")
     });
     let to_replicas = (running.iter()).filter_map(|&slot| to_replica(slot, &running, &serving));
-    let all = cut.chain(stalled).chain(to_replicas);
+    let all = cut
+        .chain(stalled)
+        .chain(of_hung_nodes(status))
+        .chain(to_replicas);
     all.chain(between_nodes(&serving)).collect()
+}
+
+/// The margin leaves them out, and so says how bad it is.
+fn of_hung_nodes(status: &Status) -> Option<Finding> {
+    let hung = hung_nodes(status);
+    let problem = format!("{}: it stores nothing new", some_of(&hung));
+    (!hung.is_empty()).then(|| finding(Health::Degraded, problem, "mend or replace its disk"))
+}
+
+fn hung_nodes(status: &Status) -> Vec<NodeId> {
+    let live = status.nodes.iter().filter(|it| it.live);
+    let hung = live.filter(|it| it.report.as_ref().is_some_and(|it| it.waits.is_disk_hung()));
+    hung.map(|it| it.node).collect()
+}
+
+/// What to do first, if so many replicas' disks are slow that each commit waits for one.
+pub(super) fn mend_replicas_disks(status: &Status) -> Option<String> {
+    let slots = &status.stalled_replicas;
+    let running = status.replicas.iter().filter(|it| !it.processes.is_empty());
+    let sound = running.filter(|it| !slots.contains(&it.slot)).count();
+    (!slots.is_empty() && 2 * sound <= status.replicas.len())
+        .then(|| format!("mend the disks of registry slots {slots:?}"))
+}
+
+/// The same for key nodes, if any that the majority could use are hung.
+pub(super) fn mend_nodes_disks(status: &Status) -> Option<String> {
+    let hung = hung_nodes(status);
+    (!hung.is_empty()).then(|| format!("mend the disk of {}", some_of(&hung)))
 }
 
 type Serving<'a> = (Seat, NodeId, &'a Unheard);

@@ -2,7 +2,7 @@
 
 use kedge_core::{
     ids::{Hash, NodeId, PublicKey},
-    status::Refusal,
+    status::{LATE_TRAIL, Refusal, Report},
     view::SlotState,
 };
 use kedge_registry::admin::{NodeStatus, Outsider, Status};
@@ -54,7 +54,7 @@ pub fn all(status: &Status) -> Vec<Node> {
                 "it is silent".into(),
                 "restart it, and check its log, its network and that an authority runs; if it is gone for good, run `kedge node remove`",
             )),
-            (_, Some(report)) => super::stuck::explain(report, status).or_else(|| report.refusal.as_ref().map(explain)),
+            (_, Some(report)) => super::stuck::explain(report, status).or_else(|| refusal_in(report)),
         };
         let (reason, remedy) = problem.unzip();
         Node {
@@ -107,6 +107,15 @@ pub fn all(status: &Status) -> Vec<Node> {
     let mut nodes: Vec<_> = seated.chain(outside).collect();
     nodes.sort_by(|a, b| (&a.region, &a.address).cmp(&(&b.region, &b.address)));
     nodes
+}
+
+fn refusal_in(report: &Report) -> Option<(String, &'static str)> {
+    let late = || {
+        report
+            .is_trail_late
+            .then(|| (LATE_TRAIL.0.into(), LATE_TRAIL.1))
+    };
+    report.refusal.as_ref().map(explain).or_else(late)
 }
 
 fn explain(refusal: &Refusal) -> (String, &'static str) {

@@ -70,15 +70,17 @@ pub(super) fn of_silent(status: &Status) -> Option<Finding> {
             Health::Down,
             "fewer than two witnesses confirm writes, so only reads and derives go on",
             silent.map_or("check their disks".into(), |it| {
-                format!("start those at {it}, {LOST_WITNESSES}")
+                format!(
+                    "check the disks of any that run, and start those at {it}, {LOST_WITNESSES}"
+                )
             }),
         )),
         Some(silent) => Some(finding(
             Health::AtRisk,
             format!(
-                "the witness at {silent} does not answer, and without one more, writes and restarts would wait"
+                "the witness at {silent} does not answer or stores nothing new, and without one more, writes and restarts would wait"
             ),
-            "start it; if it has lost its disk, it has a new id, so run `kedge witness set`",
+            "start it, or mend its disk; if it has lost its disk, it has a new id, so run `kedge witness set`",
         )),
         None => None,
     }

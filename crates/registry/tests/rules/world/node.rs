@@ -317,6 +317,7 @@ impl Node {
                 lost: None,
                 saved_epoch: self.script.saved_epoch,
                 marked_epoch: self.script.marked_epoch,
+                is_trail_late: false,
                 lacks_newest: false,
                 asides: 0,
                 is_idle: self.script.is_idle,
