@@ -16,7 +16,7 @@ Each confirm dates the newest sealed head. Reads and uses of keys wait while a h
 
 - **Why 4 s.** By the timers, a head is reported within 400 ms, anchored within 250 ms and a commit, and named by the answer to the next report. That is about a second. A leader whose disk or clock stops takes up to two more to replace.
 - **Why a confirm dates it.** Cluster time leaps after an outage. By its records' own times, all that was sealed meanwhile would be overdue at once, just as the service returns.
-- **Which time.** A log that stands still stops cluster time, and the anchors with it. So the count goes by the earliest that the present can be, which the replica takes from the others' votes.
+- **Which time.** A log that stands still stops cluster time, and the anchors with it. So the count goes by [both ends](bugs/a-slow-clock-stopped-the-trails-count.md) of the span that the replica takes from the others' votes.
 - **Only answers to reports name it.** Finding a chain walks up to 8,192 heads. That is four times a second for each node, and not with each of a thousand confirms. While reads wait, the node reports every 50 ms.
 - A read pays one more atomic load. A derive pays nothing.
 

@@ -205,17 +205,17 @@ With `--lasting`, three to seven key nodes run in uneven regions, at format 6 or
 
 | Plot | What stays wrong |
 |---|---|
-| A minority | All but a majority of the members and of the replicas are dead, paused, restarting without end, or cut off wholly, in part or one way. Or their clocks have stopped, or their disks are hung, and a key node's full, failing or emptied. Up to three joiners are harmed likewise, at any step |
+| A minority | All but a majority of the members and of the replicas are dead, paused, restarting without end, or cut off wholly, in part or one way. Or their clocks have stopped or crawl, or their disks are hung, and a key node's full, failing or emptied. If there are witnesses, one's disk hangs. Up to three joiners are harmed likewise, at any step |
 | Most | [Silent members are dropped](../../docs/operate/membership.md), and all but just over half of the floor fall silent, beside joiners that never store a block |
 | A replacement | Up to four nodes are replaced at once, with slow copies. Each old one leaves, is dropped or is removed as soon as its successor passes `/readyz`. No stop may hold requests up for 11 s |
 | A restart | Each server restarts once the last has passed `/readyz`, some key nodes with empty disks |
 
-Within 40 s, ten seconds must begin in which every sound member takes a write, a read and a derive each second. So must other sound nodes, unless harmed ones compete with them for the join window. The [invariants](#invariants) hold throughout.
+Within 40 s, ten seconds must begin in which every sound member takes a write, a read and a derive each second. So must other sound nodes, unless harmed ones compete with them for the join window. The [invariants](#invariants) hold throughout, and no node that was never harmed may [wait for its trail's anchor](../the-anchor-in-the-simulator.md).
 If a harmed joiner became a member, or a silent member was dropped before it was mended, the sound members can be too few. One more is then mended. The tests run 100 seeds, of 0.3 CPU-seconds each.
 
 ## Not simulated
 
-TLS, HTTP, the servers' drivers, the service layer's turns and the library's beacon, which [the lab](lab.md) runs; the
+TLS, HTTP, the audit trail's records and files, the servers' drivers, the service layer's turns and the library's beacon, which [the lab](lab.md) runs; the
 histories behind Vault's API; and replacing registry machines. No run is long or full enough for an app's own
 clock or quota to erase anything. Unless the hosts have truly destroyed blocks, the admins pass `--accept-loss` only when
 chains that part at a change of term are still in doubt after 10 s, or when harmed nodes [could have gone on alone](../../docs/operate/membership.md#in-a-recovery). No write may be lost even then.

@@ -2,13 +2,15 @@
 
 mod demand;
 mod harm;
+#[cfg(test)]
+mod probes;
 mod roll;
 #[cfg(test)]
 mod scenes;
 
 use std::{hash::Hasher, time::Duration};
 
-use harm::{Harm, Harms};
+use harm::{HUNG, Harm, Harms};
 use kedge_core::format::Format;
 use kedge_registry::admin::Action;
 use kedge_store::Tuning;
@@ -76,6 +78,9 @@ fn play(world: &mut World, harms: &mut Harms) -> Checked {
     harms.first_joiner = world.machines.len();
     world.start(0);
     world.await_service(PATIENCE)?;
+    if world.allowed_format == Format::NEWEST && world.one_in(4) {
+        name_witnesses(world)?;
+    }
     // Sometimes more than a new node would replay. None has a lifetime, so none changes once the load stops.
     world.set_load(Some(Load::Puts(Duration::from_millis(30))));
     pass_up_to(world, 4 * SECOND)?;
@@ -101,6 +106,11 @@ fn harm_a_minority(world: &mut World, harms: &mut Harms) -> Checked {
     let load = (!world.one_in(4)).then_some(LOAD);
     world.set_load(load);
     world.piece_delay = world.up_to(SECOND / 2);
+    // A witness has no timers, so only its disk can be slow.
+    if let Some(witness) = world.witnesses.iter_mut().choose(&mut world.rng) {
+        witness.disk_delay = HUNG;
+        harms.count("a witness's disk hangs".to_owned());
+    }
     let (kept, mut others) = split(world, world.nodes().len() / 2 + 1);
     let spare = (world.rng).random_range(0..=(world.layout.replicas - 1) / 2);
     others.extend(world.replicas().sample(&mut world.rng, spare));
@@ -176,6 +186,13 @@ fn begin_to_join(world: &mut World, machine: MachineId) -> Checked {
         true => Ok(()),
         false => pass_up_to(world, 2 * SECOND),
     }
+}
+
+fn name_witnesses(world: &mut World) -> Checked {
+    let hosts = [0, 1, 2].map(|region| world.add_witness(region));
+    let names = hosts.map(|it| world.witnesses[it].name.clone());
+    world.order(Action::SetWitnesses(names.into()));
+    world.await_orders()
 }
 
 fn drop_silent_above(world: &mut World, floor: usize) -> Checked {

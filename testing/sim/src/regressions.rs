@@ -274,7 +274,7 @@ fn a_secret_expires_though_the_sequencers_clock_stands_still() -> Checked {
 /// And only if they have not outvoted it before, which takes them under 6 s.
 #[test]
 fn a_slow_replica_holds_time_back_only_while_the_right_ones_are_no_majority() -> Checked {
-    for (seconds_before, is_outvoted) in [(6, true), (1, false)] {
+    for (seconds_before, is_outvoted) in [(6, true), (2, false)] {
         let mut world = cluster(3, 0)?;
         let lag_ms = |world: &World| true_wall_ms(world.now) - world.stamp().unwrap().time_ms;
         world.machines[0].clock.set_rate(world.now, 20);

@@ -13,8 +13,8 @@ fn enough_servers_serve_whatever_stays_wrong_with_the_rest() {
         seen.extend(report.counts.into_keys());
     });
     let kinds = |prefix| seen.iter().filter(|it| it.starts_with(prefix)).count();
-    let all = [kinds("plot"), kinds("harm"), kinds("exit")];
-    assert_eq!(all, [4, 15, 3], "{seen:#?}");
+    let all = ["plot", "harm", "exit", "a witness"].map(kinds);
+    assert_eq!(all, [4, 16, 3, 1], "{seen:#?}");
     assert!(mended <= 15, "{mended} seeds needed one more member");
 }
 

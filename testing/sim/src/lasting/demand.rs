@@ -19,7 +19,23 @@ const TIME_OUT: Duration = Duration::from_secs(5);
 const ROUND: Duration = Duration::from_secs(1);
 
 pub(super) fn lasting_service(world: &mut World, harms: &mut Harms) -> Checked {
-    service(world, harms, PATIENCE, STEADY)
+    service(world, harms, PATIENCE, STEADY)?;
+    no_trail_has_stalled(world, harms)
+}
+
+/// Not even for a moment, since no minority can hold up a node's anchor. A lone replica that restarts is none.
+fn no_trail_has_stalled(world: &World, harms: &Harms) -> Checked {
+    let had_quorum = world.layout.replicas > 1 || world.machines[0].boots == 1;
+    let sound = world.nodes().filter(|it| !harms.ever_struck.contains(it));
+    for machine in sound.filter(|_| had_quorum) {
+        let (at, struck) = (world.machines[machine].trail_stalled_at, &harms.struck);
+        require!(
+            Progress,
+            at.is_none(),
+            "reads at machine {machine} waited for the audit trail's anchor at {at:?}, beside {struck:?}"
+        );
+    }
+    Ok(())
 }
 
 /// Within `limit`, a time of this `length` must begin in which no request fails.

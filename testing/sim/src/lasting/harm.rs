@@ -1,6 +1,9 @@
 //! Faults that stay until they are mended.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kedge_testkit::MemDisk;
 use rand::{RngExt, seq::IndexedRandom};
@@ -15,7 +18,9 @@ pub(super) const STEP: Duration = Duration::from_millis(100);
 /// A cut also holds for machines that come later.
 const MOST_MACHINES: usize = 16;
 /// Longer than any run.
-const HUNG: Duration = Duration::from_secs(10_000_000);
+pub(super) const HUNG: Duration = Duration::from_secs(10_000_000);
+/// Some on each side of the pace at which a replica takes its clock for a crawling one.
+const SLOW_PERCENTS: [u32; 6] = [1, 1, 5, 20, 45, 60];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, VariantArray)]
 pub(super) enum Harm {
@@ -33,6 +38,7 @@ pub(super) enum Harm {
     FailingSyncs,
     HungDisk,
     StoppedClock,
+    SlowClock,
     CrashLoop,
     /// It restarts with an empty disk, and reaches no node to copy from.
     Emptied,
@@ -62,6 +68,7 @@ impl Harm {
         Self::Tattered,
         Self::HungDisk,
         Self::StoppedClock,
+        Self::SlowClock,
         Self::CrashLoop,
     ];
 }
@@ -75,6 +82,8 @@ pub(super) struct Harms {
     pub first_joiner: MachineId,
     /// And have been mended.
     pub were_silent: Vec<MachineId>,
+    /// Also those that have been mended.
+    pub ever_struck: BTreeSet<MachineId>,
     pub counts: BTreeMap<String, u64>,
     cuts: Vec<(MachineId, Cut)>,
 }
@@ -89,6 +98,7 @@ impl Harms {
         let harm = *kinds.choose(&mut world.rng).expect("there are kinds");
         self.mend(world, machine);
         self.struck.insert(machine, harm);
+        self.ever_struck.insert(machine);
         tracing::info!("at machine {machine}:");
         self.count(format!("harm {harm:?}"));
         let all = Vec::from_iter(0..MOST_MACHINES);
@@ -112,6 +122,13 @@ impl Harms {
             Harm::FailingSyncs => host.disk.set_syncs_fail(true),
             Harm::HungDisk => host.disk_delay = HUNG,
             Harm::StoppedClock => host.clock.set_rate(world.now, 0),
+            Harm::SlowClock => {
+                let percent = *SLOW_PERCENTS
+                    .choose(&mut world.rng)
+                    .expect("there are some");
+                tracing::info!("it runs at {percent}%");
+                host.clock.set_rate(world.now, percent);
+            }
             Harm::Emptied => {
                 crate::disasters::restart_from(world, machine, &MemDisk::default());
                 self.cut(world, machine, nodes, nodes);

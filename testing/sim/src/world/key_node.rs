@@ -20,6 +20,7 @@ use super::{
     network::REGIONS,
     program::{KeyNode, Port, Program},
     replica::decode,
+    sealer::Sealer,
     service::Serving,
 };
 use crate::violation::Checked;
@@ -98,6 +99,7 @@ impl World {
                 polled_at: self.now,
                 lookout: Default::default(),
             },
+            sealer: Sealer::new(&boot.incarnation),
             node,
             enclave,
             boot,
@@ -117,7 +119,10 @@ impl World {
 
     pub(super) fn step_node(&mut self, pid: Pid, input: Input) -> Checked {
         let mut event = match input {
-            Input::Attempt(attempt) => return self.admit(pid, attempt),
+            Input::Attempt(attempt) => {
+                self.processes[pid].node().sealer.has_records = true;
+                return self.admit(pid, attempt);
+            }
             Input::ServiceTimer => return self.poll_service(pid),
             input => self.node_event(pid, input)?,
         };
@@ -125,6 +130,7 @@ impl World {
         let KeyNode {
             node,
             gate,
+            sealer,
             refusal,
             ..
         } = self.processes[pid].node();
@@ -132,7 +138,9 @@ impl World {
         if let Some(event) = event.take() {
             node.handle(clock, event);
         }
+        sealer.advance(gate, clock.since_boot);
         let outputs: Vec<_> = std::iter::from_fn(|| node.poll(clock)).collect();
+        let has_stalled = sealer.has_stalled(gate);
         let (span, standing) = (
             node.next_wake().saturating_sub(clock.since_boot),
             gate.standing(),
@@ -141,8 +149,12 @@ impl World {
             *refusal = standing.refusal().cloned();
             tracing::info!("refusal: {refusal:?}");
         }
+        let machine = self.processes[pid].machine;
+        if has_stalled {
+            tracing::info!("its reads wait for the audit trail's anchor");
+            self.machines[machine].trail_stalled_at = Some(self.now);
+        }
         if let Some(view) = &standing.view {
-            let machine = self.processes[pid].machine;
             self.machines[machine]
                 .genesis
                 .learn(view.secret.anchored_hash());
@@ -231,6 +243,7 @@ impl World {
                 self.run_service(pid)?;
             }
             Output::Applied(block) => {
+                self.processes[pid].node().sealer.has_records |= !block.effects().is_empty();
                 self.processes[pid].port().serving.service.applied(&block);
                 self.see_applied(pid, &block)?;
             }

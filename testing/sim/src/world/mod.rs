@@ -11,6 +11,7 @@ mod process;
 mod program;
 mod queue;
 mod replica;
+mod sealer;
 mod service;
 mod tcp;
 mod witness;
@@ -91,6 +92,8 @@ pub(crate) struct Machine {
     pub running: Vec<Pid>,
     /// When its host last changed or copied its disk.
     pub tampered_at: Option<Duration>,
+    /// When its reads last began to wait for the audit trail's anchor.
+    pub trail_stalled_at: Option<Duration>,
     /// Its enclave is broken, and answers a joiner with a secret of its own.
     pub forges: bool,
     /// Revoked or removed, so nobody starts it again.
@@ -101,7 +104,7 @@ pub(crate) struct Machine {
     /// A replica's note of its log's rank. `None` if its host removes that before each start.
     pub note: Option<kedge_registry::Rank>,
     pub credential: PlatformCredential,
-    boots: usize,
+    pub boots: usize,
 }
 
 pub(crate) const DISK_DELAY: Duration = Duration::from_millis(2);
@@ -239,6 +242,7 @@ impl World {
             open_delay: Duration::ZERO,
             running: Vec::new(),
             tampered_at: None,
+            trail_stalled_at: None,
             note: None,
             forges: false,
             retired: false,

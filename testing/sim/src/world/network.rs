@@ -31,6 +31,8 @@ pub(crate) struct Network {
     oceans: [[Duration; 3]; 3],
     pub ocean_bytes: u64,
     pub narrows: Option<Narrows>,
+    /// What the way from one machine to another takes besides its regions' distance.
+    pub detours: BTreeMap<(MachineId, MachineId), Duration>,
     /// Without these, every link is open and as fast as its machine.
     pub connections: Option<Connections>,
     /// Each machine's region, and until when its interface is busy.
@@ -142,6 +144,7 @@ impl Network {
             it.busy_until = it.busy_until.max(now) + at_rate(bytes, it.mbit_s);
             sent = sent.max(it.busy_until);
         }
+        sent += self.detours.get(&(from, to)).copied().unwrap_or_default();
         let (mut due, weather) = (sent + one_way(region, self.ports[to].0), &self.weather);
         if let Some(intakes) = self.intakes.as_mut().filter(|_| bytes > LARGE_BYTES) {
             let taken = intakes.entry(to).or_default();

@@ -39,6 +39,8 @@ pub(crate) struct Process {
     pub backlog: Option<Vec<Input>>,
     pub cpu: lag::Cpu,
     pub(super) program: Program,
+    /// The replicas that have noticed its death.
+    pub(super) unlinked_from: Vec<Pid>,
     /// The host's monotonic clock at the boot.
     boot_reading: Duration,
     wake_at: Option<Duration>,
@@ -84,6 +86,7 @@ impl World {
             backlog: None,
             cpu: lag::Cpu::default(),
             program: Program::Dead,
+            unlinked_from: Vec::new(),
             boot_reading: host.clock.monotonic(self.now),
             wake_at: None,
             stepped_at: None,

@@ -10,13 +10,14 @@ use kedge_node::{Gate, Job, Node};
 use kedge_registry::{Registry, Store};
 use tokio::task::JoinHandle;
 
-use super::service::Serving;
+use super::{sealer::Sealer, service::Serving};
 use crate::clients::Report;
 
 pub(super) struct KeyNode {
     pub(super) node: Node,
     pub(super) gate: Arc<Gate>,
     pub(super) port: Port,
+    pub(super) sealer: Sealer,
     pub(super) enclave: StandIn,
     pub(super) boot: BootKeys,
     pub(super) jobs: BTreeMap<u64, Job>,

@@ -118,7 +118,13 @@ impl World {
             Input::Message { from, .. } | Input::Unlinked(from) => Some(&self.processes[*from]),
             _ => None,
         };
+        let is_closed = sender.is_some_and(|it| it.unlinked_from.contains(&pid));
         let sender = sender.map(|it| (it.id, self.replicas().contains(&it.machine)));
+        if let Input::Unlinked(from) = input
+            && matches!(self.processes[from].program, Program::Dead)
+        {
+            self.processes[from].unlinked_from.push(pid);
+        }
         let process = &mut self.processes[pid];
         let Program::Replica(replica) = &mut process.program else {
             return Ok(());
@@ -130,6 +136,10 @@ impl World {
             }
             (Input::Message { bytes, .. }, Some((from, false))) => {
                 registry.receive_node(clock, from, decode(&bytes));
+                // A link's end comes after its last message, which would otherwise leave it linked for good.
+                if is_closed {
+                    registry.disconnected(from);
+                }
             }
             (Input::FromAdmin(bytes), _) => {
                 registry.receive_admin(clock, self.admin.link, decode(&bytes));
