@@ -8,12 +8,14 @@
 
 **Fix.** A replica counts the pings of each slot against twice its own clock. Once a majority of all slots has gained half a second on that, its timers take the difference, and it is unfit to lead. So they run at no less than half the majority's pace. The registry's own timer follows.
 
+A second model then cut the crawling leader's link to one of the other two. It can't tell whose clock is wrong then, so it led on, and reads stopped as before. So the leader also takes the heads whenever any one replica's timer has moved half a second. That duty alone is harmless to hurry.
+
 | Not chosen | Why |
 |---|---|
 | Pace the heads by cluster time | The leader moves that too, on the same timer. And it mends one duty of many |
 | Follow any one faster peer, as a stopped clock does | One racing clock would then end every time-out everywhere |
 | Compare the times in the pings | A healed link delivers seconds of them at once. Counting one for each batch of inputs is already safe from that |
 
-**Cost.** No format. It takes a majority of sound clocks: of three replicas with one down, neither of the others can tell whose clock is wrong.
+**Cost.** No format. It takes a majority of sound clocks: of three replicas with one down, neither of the others can tell whose clock is wrong. A crawling leader is then late with its other duties, such as replacing a sequencer.
 
 **Tests.** `every_trail_is_anchored_in_time_whichever_replicas_clock_crawls`, and those in `crates/consensus/src/clock.rs`. In the finder's case, the longest gap in reads is now 0.3 s.

@@ -13,6 +13,6 @@
 | Go by the latest alone | A clock that is set far ahead and then stopped would hold that still |
 | Add up every step forward | Two replicas' readings differ a little, a thousand times a second |
 
-**Cost.** No format. With one of three replicas out and another's clock crawling or racing, reads get 503.
+**Cost.** No format. With one of three replicas out and another's clock racing, reads can get 503.
 
 **Test.** `no_one_clock_stops_the_count_while_the_time_is_in_doubt`.

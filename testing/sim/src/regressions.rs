@@ -280,8 +280,10 @@ fn a_slow_replica_holds_time_back_only_while_the_right_ones_are_no_majority() ->
         world.machines[0].clock.set_rate(world.now, 20);
         world.run_for(seconds_before * SECOND)?;
         assert!(lag_ms(&world) < 1000);
-        let leader = world.processes[world.leader().unwrap()].registry().unwrap();
-        assert_eq!(leader.status().wrong_clocks == [0], is_outvoted);
+        let sound = world.processes[world.machines[1].running[0]]
+            .registry()
+            .unwrap();
+        assert_eq!(sound.status().wrong_clocks == [0], is_outvoted);
         world.end_all(2, Ending::Kill);
         world.run_for(8 * SECOND)?;
         let lags_ms = if is_outvoted { 0..1000 } else { 3001..9000 };

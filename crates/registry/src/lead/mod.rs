@@ -59,6 +59,8 @@ pub(crate) struct Leader {
     since: Duration,
     rng: ChaCha20Rng,
     audit_at: Duration,
+    /// Each other replica's timer, as first heard since the heads were last taken.
+    timers_ms: BTreeMap<IncarnationId, u64>,
     /// The newest of the nodes whose slots may go before `audit_at`.
     parting_heads: BTreeMap<NodeId, AuditHead>,
     terms: Terms,
@@ -179,6 +181,7 @@ impl Leader {
             rng,
             since: now,
             audit_at: now,
+            timers_ms: BTreeMap::new(),
             parting_heads: BTreeMap::new(),
             terms: Terms::new(state, census, now),
             time: Time::default(),
@@ -391,11 +394,23 @@ impl Leader {
         self.parting_heads.extend(heads);
     }
 
+    /// Any one replica's timer can bring the heads forward, since a racing one only makes the batches smaller.
+    pub fn hear_timer(&mut self, cx: &mut Context, from: IncarnationId, timer_ms: u64) {
+        let first_ms = *self.timers_ms.entry(from).or_insert(timer_ms);
+        let passed = Duration::from_millis(timer_ms.saturating_sub(first_ms));
+        // † A leader that hears too few others can't tell that its own clock crawls.
+        if passed >= 2 * AUDIT_EVERY && !cx.needs_branch() {
+            self.audit_at = cx.now;
+            self.decide(cx, Lane::Audit, |it, cx| it.audit_heads(cx));
+        }
+    }
+
     fn audit_heads(&mut self, cx: &Context) -> Option<Command> {
         if cx.now < self.audit_at {
             return None;
         }
         self.audit_at = cx.now + AUDIT_EVERY;
+        self.timers_ms.clear();
         let heads: Vec<_> = (cx.census.seated.values())
             .filter_map(|it| Some((it.slot.node, it.live_report(cx.now)?.audit?)))
             .chain(std::mem::take(&mut self.parting_heads))

@@ -109,3 +109,17 @@ fn reads_go_on_while_a_second_replica_ends_every_round() -> Checked {
     }
     demand::lasting_service(&mut world, &mut harms)
 }
+
+/// Too few of the others' pings reach it to show that its clock crawls, so it goes on leading.
+#[test]
+fn reads_go_on_under_a_half_cut_leader_whose_clock_crawls() -> Checked {
+    for (replicas, percent) in [(3, 1), (3, 10), (5, 1), (5, 5)] {
+        let (mut world, mut harms) = (in_three_regions(replicas, 3)?, Harms::default());
+        let leader = world.processes[world.leader().expect("one leads")].machine;
+        let cut = Vec::from_iter((1..=replicas / 2).map(|it| (leader + it) % replicas));
+        world.machines[leader].clock.set_rate(world.now, percent);
+        harms.cut(&mut world, leader, &cut, &cut);
+        demand::lasting_service(&mut world, &mut harms)?;
+    }
+    Ok(())
+}
