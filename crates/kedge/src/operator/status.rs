@@ -9,7 +9,6 @@ use std::{
 use anyhow::Result;
 use clap::Args;
 use kedge_core::{ids::Hash, policy::ReleaseState};
-use kedge_registry::admin;
 use kedge_server::overview::{Health, Overview, Region, Release, clients::KINDS};
 
 use super::{Operator, Registry};
@@ -33,7 +32,6 @@ impl Status {
         let (registry, start) = (Registry::connect(operator)?, Instant::now());
         let (status, overview) = loop {
             let seen = registry.any_status().map(|status| {
-                let status = as_most_see_it(&status, &registry).unwrap_or(status);
                 let status = super::migration::with_every_replica(status, &registry, operator);
                 let overview = Overview::for_admin(&status, super::time::finding(&status));
                 (status, overview)
@@ -67,21 +65,6 @@ impl Status {
         }
         Ok(report)
     }
-}
-
-/// A replica that has just started, or whose clock races, takes running nodes for silent. So most slots can overrule it.
-fn as_most_see_it(first: &admin::Status, registry: &Registry) -> Option<admin::Status> {
-    let serves = |it: &admin::Status| it.confirmed && Overview::of(it).health > Health::Down;
-    // Its own nodes refuse writes if it takes the witnesses for stalled.
-    if !first.confirmed || first.witnesses.are_stalled || serves(first) {
-        return None;
-    }
-    let others = (first.replicas.iter()).filter(|it| it.slot != first.replica);
-    let others = others.filter(|it| !it.processes.is_empty());
-    let answers = others.map(|it| registry.status_from(Some(it.slot)));
-    let agrees = |it: &admin::Status| serves(it) && it.view.epoch >= first.view.epoch;
-    let mut serving = answers.map_while(|it| it.ok().filter(agrees));
-    serving.nth(first.replicas.len() / 2)
 }
 
 fn describe(overview: &Overview, replicas: &[String]) -> String {
