@@ -263,7 +263,10 @@ fn a_power_cut_that_takes_the_leaders_disk_needs_no_accepted_loss() -> Checked {
             .world
             .begin(PROBE_CLIENT, put, stage.world.sequencer());
         stage.world.run_for(SECOND / 10)?;
+        // A power cut may also complete the writes that are under way.
+        let disks = crate::disasters::copy_disks(&stage.world, stage.world.replicas());
         stage.world.cut_power(0..delays.len());
+        (disks.iter()).for_each(|(it, disk)| stage.world.machines[*it].disk.restore(disk));
         (stage.world.machines.iter_mut().zip(delays)).for_each(|(it, old)| it.disk_delay = old);
         stage.strike_as(0, ["err rrr", "rer rrr", "rre rrr"][leader]);
         stage.pass(5 * SECOND)?;
