@@ -17,9 +17,12 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [The example `revocations` took no profile](../bugs/the-revocations-example-took-no-profile.md) | 0.8.0 | current |
+| [The probes and `status` missed hung disks](../bugs/probes-and-status-missed-hung-disks.md) | 0.8.0 | current |
 | [Orders that ran side by side blamed the folder](../bugs/orders-side-by-side-blamed-the-folder.md) | 0.8.0 | current |
 | [The proposal of an admin who had left looked good](../bugs/a-leavers-proposal-looked-good.md) | 0.8.0 | current |
 | [A last dot in a certificate](../bugs/a-last-dot-in-a-certificate.md) | 0.8.0 | current |
+| [A full disk kept a witness down](../bugs/a-full-disk-kept-a-witness-down.md) | 0.8.0 | current |
 | [A pid file from before a reboot got another process killed](../bugs/a-stale-pid-file-killed-a-stranger.md) | 0.7.0 | current |
 | [Messages that named no cause, or a safeguard that was not there](../bugs/errors-that-named-no-cause.md) | 0.5.0 | current |
 | [Three messages misled an operator who had only the manual](../bugs/advice-that-led-nowhere.md) | 0.5.0 | current |

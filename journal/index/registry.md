@@ -22,6 +22,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [Every report went to the dead replica](../bugs/every-report-went-to-the-dead-replica.md) | 0.8.0 | current |
 | [A logout counted as a change of policy](../bugs/a-logout-was-a-change-of-policy.md) | 0.8.0 | current |
 | [A follower with a hung disk got one MiB of the log](../bugs/a-hung-follower-got-one-mib.md) | 0.8.0 | current |
 | [A deaf leader kept its followers](../bugs/a-deaf-leader-kept-its-followers.md) | 0.8.0 | current |

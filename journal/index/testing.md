@@ -6,6 +6,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | Entry | Release | Status |
 |---|---|---|
 | [Which open bugs run in CI](../which-open-bugs-run-in-ci.md) | 0.8.0 | current |
+| [The trail's anchor in the simulator](../the-anchor-in-the-simulator.md) | 0.8.0 | current |
 | [Mending 0.7.0: what is done, and what to take next](../mending-0.7.0.md) | 0.8.0 | current |
 | [The checks that changed since 0.7.0](../changed-checks-since-0.7.0.md) | 0.8.0 | current |
 | [Toward 0.7.0: what is open, what waits in the history, and what to take first](../toward-0.7.0.md) | 0.7.0 | replaced by [Releasing 0.7.0: what was checked, what was not, and what to take first](../releasing-0.7.0.md) |
