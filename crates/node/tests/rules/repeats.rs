@@ -436,3 +436,15 @@ fn a_repeat_that_tells_no_intent_stops_an_attempt_that_told_it() {
     scene.write(put("new"));
     assert_eq!(scene.deliver(held), Outcome::Overtaken);
 }
+
+#[test]
+#[should_panic(expected = "overtaken again")]
+fn known_issue_a_write_that_takes_over_half_a_second_to_come_back_gets_no_turn() {
+    let mut scene = with_overtaken(&[Some(1)]);
+    let far = scene.told(&lock(), Some(1));
+    scene.arrive(0, scene.told(&lock(), None));
+    (0..6).for_each(|_| drop(scene.decided_soon()));
+    scene.arrive(0, scene.told(&always("db", Action::Delete), None));
+    scene.decided_soon();
+    assert!(scene.deliver(far) != Outcome::Overtaken, "overtaken again");
+}
