@@ -15,7 +15,7 @@ Where that ends at an issuer that it has not seen, the CA may be under any other
 From format 8, an order for a CA's mappings rests on the lists of all CAs that may be above or under it. Its plan also names the mappings under it that come first.
 
 A second tester then added the issuing CA to another CA's bundle, after the root's revocation. No mapping was new, so the plan was silent, and the clients came back.
-An order is now refused for a bundle's first CA that may be under a revoked one, and a plan counts every mapping as new once the roots differ. That tester also took
+An order or a keeper is now refused a bundle's first CA that may be under a revoked one, and a plan counts every mapping as new once the roots differ. That tester also took
 clients that fall past an intermediate's `{app}`, since their segment is no app's name. A team's file now goes by what that list gives, and not by what it matches.
 
 | Not taken | Because |

@@ -371,6 +371,8 @@ fn no_bundle_gains_a_ca_that_may_be_under_a_revoked_one() {
     admin(&cluster, "ca revoke root").ok();
     bundle(&cluster, "both.pem", ["other", "near"]);
     admin(&cluster, &format!("{ADD} both.pem --name other")).fails(1, "may be under it");
+    let said = publish(&cluster, "other", "both.pem").stderr;
+    assert!(said.contains("may be under it"), "{said}");
     admin(&cluster, &format!("{ADD} near.crt --name near")).ok();
 }
 

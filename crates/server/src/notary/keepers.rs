@@ -78,5 +78,6 @@ pub(super) fn judge(
         ..Named::clone(named)
     }));
     overlap::check_revives_none(&view.policy, &published).map_err(|it| invalid(&it))?;
+    overlap::check_gains_none(&view.policy, &published).map_err(|it| invalid(&it))?;
     Ok(Finding::New(publication.into()))
 }
