@@ -283,7 +283,12 @@ fn a_later_backup_with_no_new_version_retires_once() {
     let is_retired = || keys(&cluster, "show copy", "").ok().contains("retired");
     assert!(is_retired());
     keys(&cluster, "retire copy --below 1", "").ok();
-    assert!(restore_as(&cluster, "copy").ok().contains("--below 2"));
+    let said = restore_as(&cluster, "copy").ok();
+    assert!(
+        said.contains("--below 2"),
+        "{said}, and retired: {}",
+        is_retired()
+    );
     assert!(!is_retired());
 }
 
