@@ -53,6 +53,7 @@ const MAX_SUCCESSIONS: usize = 256;
 
 const ON_PROBATION: &str = "the registry has restarted, and takes this order once a majority of key nodes store blocks again";
 const BEFORE_GENESIS: &str = "the registry has gone back to before the cluster's first start, and takes this order once `kedge recover` has begun";
+const LAPSED: &str = "this order has lapsed, since the registry's leader has changed after it had asked about a loss: run it again";
 const AWAITS_REMOVAL: &str = "a majority of the other members must first hold all the data";
 
 pub(crate) struct Desk {
@@ -549,6 +550,12 @@ impl Registry {
                 // No wait would end, since only the order under way can accept a loss.
                 None if state.has_replaced(&order.signed.order) => {
                     Some(Answer::Refused(OVERTAKEN.into()))
+                }
+                // Nor would this one, so the command must not go on waiting.
+                None if state.attempt() == Some(order.signed.order.nonce)
+                    && self.has_lapsed(&order.signed.order) =>
+                {
+                    Some(Answer::Refused(LAPSED.into()))
                 }
                 None if is_recovery => (state.is_open() && !state.awaits_witnesses())
                     .then(|| self.done(&order.signed.order, state.view.epoch)),

@@ -5,7 +5,7 @@
 use kedge_core::ids::Nonce;
 
 use super::Registry;
-use crate::{admin::Action, message::Errand};
+use crate::admin::{Action, Order};
 
 /// From the advice of every release. Only the words tell of it.
 const ASKS_WHICH: &str = "--keep NODE";
@@ -34,8 +34,8 @@ impl Registry {
     }
 
     /// † A leader accepts a loss only while the replica that took the order repeats it.
-    pub(super) fn has_lapsed(&self, errand: &Errand) -> bool {
-        matches!((errand, self.question), (Errand::Order(signed), Some(asked))
-            if signed.order.nonce == asked.attempt && self.group.term() != asked.term)
+    pub(crate) fn has_lapsed(&self, order: &Order) -> bool {
+        (self.question)
+            .is_some_and(|asked| order.nonce == asked.attempt && self.group.term() != asked.term)
     }
 }

@@ -9,7 +9,7 @@ use crate::{
     branches::{go_back, snapshot, write_up_to},
     orders::{create, replace_admins},
     proposals::add_issuer,
-    recovery::{await_done, disks, restart_from},
+    recovery::{await_done, disks, restart_from, stays_pending},
     revocations::{instance, with_app},
     trust::certification,
     world::World,
@@ -151,4 +151,29 @@ fn a_keeper_is_answered_only_once_most_members_have_saved_the_keys() {
         world.run(500);
         assert_eq!(world.could_lose_a_publication.take(), Some(waits));
     }
+}
+
+/// A log that is in dispute begins no branch when it restarts, so its epochs count up again from where its disks were.
+#[test]
+fn a_recovery_takes_no_epoch_of_its_own_for_an_order_that_the_witnesses_have() {
+    let mut world = with_app(3);
+    world.name_witnesses();
+    write_up_to(&mut world, 10);
+    world.run(1000);
+    let old = disks(&world);
+    world.reboot(0);
+    world.run(1000);
+    restart_from(&mut world, old);
+    world.run(3000);
+    let in_dispute = disks(&world);
+    world.must(Action::Revoke(instance("thief")));
+
+    world.stop_nodes(0..3);
+    restart_from(&mut world, in_dispute);
+    for node in (0..3).cycle().take(9) {
+        world.reboot(node);
+        world.run(300);
+    }
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "the witnesses remember an order");
 }

@@ -19,6 +19,16 @@ fn change_the_leader(world: &mut World) {
     world.run(1000);
 }
 
+/// The recovery goes on waiting, and the command ends.
+fn assert_lapsed(world: &mut World, order: &Endorsed<Order>) {
+    world.run(60_000);
+    let answer = world.submit(order, 40);
+    assert!(
+        matches!(&answer, Answer::Refused(why) if why.contains("leader has changed")),
+        "{answer:?}"
+    );
+}
+
 fn recover_emptied(world: &mut World, accept_loss: bool) -> Endorsed<Order> {
     world.stop_nodes(0..world.nodes.len());
     restart_from(world, vec![Vec::new(); 5]);
@@ -55,7 +65,7 @@ fn a_loss_that_was_shown_is_not_taken_by_the_next_leader() {
         }
         world.stop_nodes([3]);
         change_the_leader(&mut world);
-        stays_pending(&mut world, &order, "leader has changed");
+        assert_lapsed(&mut world, &order);
         let order = world.recovery(|it| it.accept_loss = true);
         if format < Format::V8 {
             await_done(&mut world, &order);
@@ -87,7 +97,7 @@ fn no_history_is_chosen_by_the_next_leader() {
     stays_pending(&mut world, &order, "--keep");
     world.stop_nodes([2]);
     change_the_leader(&mut world);
-    stays_pending(&mut world, &order, "leader has changed");
+    assert_lapsed(&mut world, &order);
 }
 
 #[test]
