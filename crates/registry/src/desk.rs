@@ -552,7 +552,8 @@ impl Registry {
                     Some(Answer::Refused(OVERTAKEN.into()))
                 }
                 // Nor would this one, so the command must not go on waiting.
-                None if state.attempt() == Some(order.signed.order.nonce)
+                None if matches!(&order.signed.order.action, Action::Recover(it) if it.accept_loss)
+                    && state.attempt() == Some(order.signed.order.nonce)
                     && self.has_lapsed(&order.signed.order) =>
                 {
                     Some(Answer::Refused(LAPSED.into()))
