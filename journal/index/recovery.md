@@ -48,6 +48,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A write hid a keeper's `publish` from the witnesses](../bugs/a-write-hid-a-publish-from-the-witnesses.md) | 0.8.0 | current |
 | [A withdrawn escrow returned after a second recovery](../bugs/a-withdrawn-escrow-returned.md) | 0.8.0 | current |
 | [A roll call lowered a key node's note](../bugs/a-roll-call-lowered-the-note.md) | 0.8.0 | current |
+| [A reused epoch passed for a witnessed order](../bugs/a-reused-epoch-passed-for-a-witnessed-order.md) | 0.8.0 | current |
 | [A recovery skipped a node that was let back](../bugs/a-recovery-skipped-a-node-that-was-let-back.md) | 0.8.0 | current |
 | [A recovery dropped endings that a restore keeps](../bugs/a-recovery-dropped-what-a-restore-keeps.md) | 0.8.0 | current |
 | [A read-only folder hid a noted order](../bugs/a-read-only-folder-hid-a-noted-order.md) | 0.8.0 | current |
@@ -55,6 +56,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A loss was shown as everything](../bugs/a-loss-was-shown-as-everything.md) | 0.8.0 | current |
 | [A loss that nobody agreed to](../bugs/a-loss-that-nobody-agreed-to.md) | 0.8.0 | current |
 | [A late mount ended the roll call](../bugs/a-late-mount-ended-the-roll-call.md) | 0.8.0 | current |
+| [A lapsed order kept its command waiting](../bugs/a-lapsed-order-kept-its-command-waiting.md) | 0.8.0 | current |
 | [A lapsed loss ignored the notes](../bugs/a-lapsed-loss-ignored-the-notes.md) | 0.8.0 | current |
 | [A gap did without members that a rival had used](../bugs/a-gap-did-without-most-members.md) | 0.8.0 | current |
 | [A fork was told by chance](../bugs/a-fork-was-told-by-chance.md) | 0.8.0 | current |
