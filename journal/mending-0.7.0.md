@@ -1,50 +1,52 @@
 # Mending 0.7.0: what is done, and what to take next
 
-Commit 258fb042 is release 0.7.0. The work after it was kept, and [its fields moved to format 8](bugs/format-7-changed-after-its-release.md). `testing/cases/tests/cases.toml` lists most open bugs by rank, and the known issues have the rest.
+Commit 258fb042 is release 0.7.0. The work after it was kept, and [its fields moved to format 8](bugs/format-7-changed-after-its-release.md). `testing/cases/tests/cases.toml` lists the open bugs that have a case, by rank, and the known issues have the rest.
 
 ## Take these first
-1. **The worst open cases.** A repeat that adds a condition stops no held write. The raise to format 8 can bind a keeper to a rival certifier. A keeper can be barred by its source's date. The known issues' "Lost writes" has the older ones.
-2. **What the fixes broke.** A far writer can starve beside near ones that write the same value. Without witnesses, a power cut that also takes a key node's disk can wait for that node's note. After a certifier has left, a keeper can be bound to nobody. There are three smaller ones, in `publish`, the raise and rendered files.
-3. **Restarts wait more often,** without witnesses. At a minimum of 3, once any member has left, a restart of the replicas waits for one dead member. A replica's restart during a region's outage waits if a member of another region has ever left. [That is the price](bugs/old-disks-had-other-members.md) of the short cuts that old disks could defeat, and any cluster with an autoscaler pays it. The roll call's model is not begun, and should win back what is safe.
-4. **The checks that are [owed](changed-checks-since-0.7.0.md#weaker-since-then),** and the audit trail's anchor in the simulator.
-5. Rank 2: the reads that wait for that anchor, the clients' fall-back, Vault's port's memory and its fuzzers, and the stewards. None is begun.
+1. **The five ways to lose a write.** [The roll call's model](a-model-of-the-roll-call.md) has the price of two, and what failed for strangers. The one from a cluster's first second has a fix to try: bind the founders in the claim. Four callers of `has_words_through` may [take a reused epoch for another's](bugs/a-reused-epoch-passed-for-a-witnessed-order.md).
+2. **The failures below that are not traced.**
+3. **Changes of format,** while format 8 is open: that claim, a branch's id in leases for `many_epochs…`, the witnesses' note of a block that changed nothing, and recoveries after hundreds of changes of admins. The last has no expected failure, nor has a flood that uses up a steward's room.
+4. **What the fixes cost in speed.** Nobody has timed those since fb521f57 in a release build. Freed memory is now wiped, which may take a tenth more CPU, and each write is hashed once more. The rig has not run, so the clients' new fall-back has met no crowd.
+5. The other rank 2 cases, the known issues under overload, and the [checks that are owed](changed-checks-since-0.7.0.md#weaker-since-then).
+
+Without witnesses, restarts wait more often than in 0.7.0, and the model won nothing back. It showed that no rule can spare two dead members, or one once another has left.
 
 ## What testers found
-Seven models tested the real programs. Three looked for new bugs, and found 17. Four aimed at fresh fixes, and found 25, nine of which lost a write or gave a right back. So most fixes were incomplete at first.
+Fourteen models tested the real programs. Six looked for new bugs, and found 41. Eight aimed at fresh fixes, and found 53. So most fixes were incomplete at first. Keepers and repeats were the worst: five losses or holes came from the fixes themselves, twice running.
 
-**No tester has seen:** the mends of those 25; the fixes to [late news](bugs/late-news-spoilt-a-plain-recovery.md), [reads beside an unstored seed](bugs/one-rotation-stopped-every-read.md) and [pages](bugs/a-page-waited-once-for-each-part.md); the admin log's changes; or the raise's check of witnesses.
+**No tester has seen** the mends of the last four testers' finds, nor these:
 
-| Aim at | Because |
+| Fix | Aim at |
 |---|---|
-| Two regions under `--dead`, and other orders while a rival group waits | `witness set` lifted that wait, and others may |
-| Key nodes' notes across terms and real power cuts | A note is synced once a second, and an older block's ack may lower it |
-| The short cut for members that ran on, in `inquiry/absent.rs` | It takes the default minimum for views that nobody shows |
-| A keeper through `root replace`, restores and recoveries | Not run |
-| A recovery's `keep_endings`, and a second dismissal | The restore missed that, and this looks the same |
-| The largest notes, against a witness's 4,096 bytes | They gained two lists |
+| Keepers and repeats, in their third form | Bonds across recoveries, the first order after the raise, repeats through Vault's interface, and a change of sequencer while the same writes wait |
+| The audit export, and the stewards' second form | Cursors across an eviction, deposits after rollbacks, 7,000 past nodes, and stewards of 0.7.0 |
+| Probes, `status` and slow clocks | Racing clocks beside a dead replica, and readiness after restarts |
+| Ended tokens outside the epoch | Leases and stands across recoveries |
+| Wiped memory, and taps at other nodes | Peak memory, and crowds in a full network |
+| A lapsed order, and the witnesses' last order | Any double rollback |
 
-Many new mutations were seen caught, but not all: six in `done.toml`, three of the repeats and `past-rival-names-no-witnesses` were only checked to apply. The last two fixes to keepers have tests and no mutations. Those tests, and that of the 429, were not run without their fixes, though the testers' scripts were.
+Most new tests were seen to fail without their fixes. Those of teams' files and ended tokens in Rust were not, nor the simulator's three scenes of the trail's anchor. Most new tests of real processes did not get ten runs.
 
 ## What was run
 | Check | Result |
 |---|---|
-| The 25 cases of rank 1 that 0.7.0 fails, on a development build of fb521f57 | All right, and those that fail by chance six times running |
-| 3,000 disaster seeds from 23000000, on 915d7564 | No older answer. Two failed |
-| 3,000 with witnesses from 24000000, likewise | No older answer, and two failures, in the first 1,859. The rest were still running when this was written |
-| 300 ordinary seeds, on 0307b931 | None failed |
+| 6,000 disasters, half with witnesses, on 915d7564 | No older answer. Five failed |
+| 10,000 ordinary seeds from 31000000, on a5d66f96 | No wrong answer. Two failed |
+| 1,000 disasters from 32000000, and 1,000 with witnesses from 33000000, on a161e500 | One lapsed order, and **one lost revocation**. Both are mended |
+| A tester's cluster from 60 nodes to 200 and back, with slow, full and failing stewards, on 1ef14a79 | All 4,245 requests were in the export. Seven of 140 leavers exited with 1 |
 
-The product changed after 915d7564 only in keepers, in two messages' words, and in the order of a repeat's checks.
+Not run: lasting faults beyond CI's share, all mutations, libFuzzer, earlier releases' cases, and anything on more than one machine.
 
-| Seed | What was seen | Inferred |
+## Failures that are not traced
+Seeds are dealt anew by most changes, so replay each at its commit.
+
+| Failure | What was seen | Inferred |
 |---|---|---|
-| 23000605 | Nodes that an accepted loss gave up objected to it, and stopped the cluster. They dated their history 1 ms after the founding | The admin's clock was 5 minutes fast in two recoveries. That is a known kind, which the oracle did not recognise here |
-| 23002238 | After a recovery, a node copied a shorter history, and was still catching up 68 s later. The others served | Not traced. Such a copy has hung before |
-| 24001393 | The leader changed during `recover --accept-loss`. `status` said to run it again, and the simulated admin went on waiting | New: [an order now lapses with its leader](bugs/a-loss-that-nobody-agreed-to.md), but its call stays pending. It should be refused, so that the command ends |
-| 24001858 | The oracle says that a recovery went on unasked. The admins had agreed to its loss, all replicas were killed, and it ended 0.1 s after they had a leader again | Its end was in the log before the kill, and the oracle took the order for lapsed. Nobody has checked that, so the oracle is unchanged |
-
-None is kept as a script, so replay them at that commit.
-
-Not run: the other counts of seeds, all mutations, the fuzzers beyond CI's share, earlier releases' cases, and anything on more than one machine.
+| `a_later_backup_with_no_new_version_retires_once`, once on a161e500, at a load of 150 | After a retirement was taken back, `restore --key` did not say that the version stays in use | A stale read, or an import that applied again, would explain it. 457 more runs passed, most on three or four starved cores. The test now shows what was said |
+| Seed 23000605, on 915d7564 | Nodes that an accepted loss gave up objected to it, and stopped the cluster | The admin's clock was 5 minutes fast. That is a known kind, which the oracle did not recognise |
+| Seed 24001858, likewise | The oracle says that a recovery went on unasked, 0.1 s after the replicas had a leader again | Its end was in the log before they were killed. Nobody has checked that, so the oracle is unchanged |
+| Seed 31004313, on a5d66f96 | A sequencer answered a request 8.6 s after the registry's last word of a majority, while it refused new ones | It had just counted a majority's acks itself, which the oracle does not take for news. The oracle is unchanged |
+| Seed 31009054, likewise | An idle second had two questions | A node that served through its peers was at 97% of a copy, at one piece in 0.53 s. It was slow, and not stuck |
 
 ## What the fixes cost a healthy cluster
 `kedge-lab bench --only derive,get,put,put_plain,list --seconds 4`, with three nodes on one idle machine of 32 cores. Release builds took turns, three times each. Figures are thousands a second: the median, and the range.

@@ -206,3 +206,21 @@ async fn an_address_that_drops_packets_leaves_time_for_the_next() {
     let answer = http.build().unwrap().get("http://localhost/").send().await;
     assert_eq!(answer.unwrap().status(), 204);
 }
+
+/// See docs/reference/known-issues.md.
+#[test]
+#[should_panic(expected = "it counts as old")]
+fn known_issue_one_fetch_takes_a_slow_clock_for_an_old_copy() {
+    let (at_ms, date_ms) = (100_000, Some(40_000));
+    let copy = CopyDates {
+        current_ms: at_ms,
+        changed_ms: 0,
+    };
+    let reading = Reading {
+        at_ms,
+        copy,
+        date_ms,
+    }
+    .after(None);
+    assert_eq!(reading.copy.current_ms, at_ms, "it counts as old");
+}
