@@ -1,6 +1,6 @@
 # The checks that changed since 0.7.0
 
-A model that wrote none of the changes read those to tests, oracles and promises, through ba400e8c. It ran nothing. Nobody has read the few after that.
+Two models that wrote none of the changes read those to tests, oracles and promises, through d433dfd6. They ran nothing. The second had eleven weakened checks restored before it ended. Two more were restored as it advised, and nobody has read those.
 
 ## The 18 that an audit found weaker in 0.7.0
 | # | Check | Now | What is left, and why |
@@ -36,4 +36,6 @@ The simulator still leaves out the audit trail's anchor. Seed 9100078 was the or
 | The simulated admins keep to the side that they chose | A return to a defeated side | Rightly changed. **Owed:** a script |
 | The scenes of a missed recovery no longer empty the replicas | That return, with witnesses | **Owed:** the old letters, with witnesses |
 | The oracle's `unseen` names a write without its version | A repeat of it that is acknowledged after a founding | Restored |
+| The lasting seeds 106326 and 102171 are dealt anew | Their bugs, which only rule tests now hold | **Owed:** scripts |
+| Seven mended cases are too heavy for a quick test | Their return | They run on request, and must pass |
 | The independent check upgrades from 0.7.0, not 0.6.0 | Faults beside 0.6.0 | A step of each release |

@@ -12,7 +12,7 @@ Commit 258fb042 is release 0.7.0. The work after it was kept, and [its fields mo
 Without witnesses, restarts wait more often than in 0.7.0, and the model won nothing back. It showed that no rule can spare two dead members, or one once another has left.
 
 ## What testers found
-Fourteen models tested the real programs. Six looked for new bugs, and found 41. Eight aimed at fresh fixes, and found 53. So most fixes were incomplete at first. Keepers and repeats were the worst: five losses or holes came from the fixes themselves, twice running.
+Fourteen models tested the real programs. Six looked for new bugs, and found 41. Eight aimed at fresh fixes, and found 53. So most fixes were incomplete at first. Keepers and repeats were the worst: five losses or holes came from their second form itself.
 
 **No tester has seen** the mends of the last four testers' finds, nor these:
 
@@ -34,6 +34,8 @@ Most new tests were seen to fail without their fixes. Those of teams' files and 
 | 10,000 ordinary seeds from 31000000, on a5d66f96 | No wrong answer. Two failed |
 | 1,000 disasters from 32000000, and 1,000 with witnesses from 33000000, on a161e500 | One lapsed order, and **one lost revocation**. Both are mended |
 | A tester's cluster from 60 nodes to 200 and back, with slow, full and failing stewards, on 1ef14a79 | All 4,245 requests were in the export. Seven of 140 leavers exited with 1 |
+
+The fuzzers of whole requests ran for ten minutes each, in Vault's and in AWS's protocol, and found nothing.
 
 Not run: lasting faults beyond CI's share, all mutations, libFuzzer, earlier releases' cases, and anything on more than one machine.
 

@@ -23,6 +23,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [A block had several first bytes](../bugs/a-block-had-several-first-bytes.md) | 0.8.0 | current |
 | [Stores that opened slowly stopped the cluster for good](../bugs/slow-stores-stopped-the-cluster.md) | 0.7.0 | current |
 | [A disk without inodes stopped reads, with no warning](../bugs/no-inodes-stopped-reads.md) | 0.7.0 | current |
 | [A joiner could throw away every copy of a large view](../bugs/a-joiner-threw-away-every-view.md) | 0.7.0 | current |

@@ -116,6 +116,17 @@ proptest! {
 }
 
 #[test]
+fn a_block_has_one_first_byte() {
+    let block = Block::new(Header::genesis(), Vec::new(), Vec::new());
+    let is_read =
+        |first: &u8| Block::decode([&[*first], &block.bytes()[1..]].concat().into()).is_ok();
+    assert_eq!(
+        Vec::from_iter((0..=255).filter(is_read)),
+        [block.bytes()[0]]
+    );
+}
+
+#[test]
 fn a_quorum_is_a_majority_of_all_slots_and_of_members() {
     let view = view(&[(0, true), (0, true), (0, true), (0, false), (0, false)]);
     assert!(view.is_quorum(&storers(&[0, 1], &[3])));

@@ -69,7 +69,7 @@ fn a_pause_of_long_ago_does_not_hold_up_a_restart_of_the_replicas() -> Checked {
 
 #[test]
 fn a_member_that_cannot_read_its_log_answers_with_its_mark_unless_that_is_old() -> Checked {
-    for is_old in [false, true] {
+    for (is_old, is_tail) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut world = cluster(3, 0)?;
         let disk = world.machines[5].disk.clone();
         world.run_for(SECOND)?;
@@ -83,8 +83,7 @@ fn a_member_that_cannot_read_its_log_answers_with_its_mark_unless_that_is_old() 
         world.cut_power(0..6);
         for (name, bytes) in disk.contents() {
             if name.starts_with("log-") && !bytes.is_empty() {
-                // Its last byte may be a value's, which nobody needs to find the log's end.
-                disk.wear_out(&name, 0);
+                disk.wear_out(&name, if is_tail { bytes.len() - 1 } else { 0 });
             }
         }
         if let Some((name, bytes)) = old.filter(|_| is_old) {
@@ -94,7 +93,11 @@ fn a_member_that_cannot_read_its_log_answers_with_its_mark_unless_that_is_old() 
         world.boot_all(0..6);
         world.run_for(15 * SECOND)?;
         let (deriving, reading) = world.serving();
-        assert_eq!((deriving >= 2, reading), (!is_old, 0));
+        match is_tail {
+            false => assert_eq!((deriving >= 2, reading), (!is_old, 0)),
+            // That byte may be a value's, which nobody needs to find the log's end. The oracle judges what is served.
+            true => assert!(is_old || deriving >= 2),
+        }
     }
     Ok(())
 }

@@ -151,7 +151,8 @@ impl Block {
 
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
         let (header, body): (Header, _) = wire::decode_prefix(&bytes)?;
-        if Hash::of_bytes(body) != header.body {
+        // No hash covers the header's format, and every release writes the first.
+        if Format(bytes[0]) != Format::BASE || Hash::of_bytes(body) != header.body {
             return Err(DecodeError::Malformed);
         }
         let body = Body::decode(&bytes, bytes.len() - body.len())?;

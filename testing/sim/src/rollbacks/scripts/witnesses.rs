@@ -309,6 +309,12 @@ fn a_member_that_outlived_the_others_follows_a_plain_recovery() -> Checked {
 
 #[test]
 fn without_witnesses_it_objects_with_a_later_order() -> Checked {
+    objects_with_a_later_order(&["bbb rro"])?;
+    // No block follows this cold start, so the recovery goes on from the same branch.
+    objects_with_a_later_order(&["bbb ooo", "... rro"])
+}
+
+fn objects_with_a_later_order(strikes: &[&str]) -> Checked {
     let mut stage = excused(3, 0)?;
     stage.are_writing = false;
     stage.pass(SECOND)?;
@@ -320,8 +326,7 @@ fn without_witnesses_it_objects_with_a_later_order() -> Checked {
         Action::Revoke(Revocation::Instance(app(0), "thief".into())),
     )?;
     stage.pass(2 * SECOND)?;
-    // No block may follow the cold start, or the recovery would go on from another branch.
-    for letters in ["bbb ooo", "... rro"] {
+    for letters in strikes {
         stage.strike_as(before, letters);
         stage.pass(2 * SECOND)?;
         stage.order_recovery(stage.office.present, Recover::default())?;
