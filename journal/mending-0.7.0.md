@@ -25,6 +25,8 @@ Fourteen models tested the real programs. Six looked for new bugs, and found 41.
 | Wiped memory, and taps at other nodes | Peak memory, and crowds in a full network |
 | A lapsed order, and the witnesses' last order | Any double rollback |
 
+The first form of one late fix, which heeds a former member's note, made a recovery wait for every removed node that could not open its disk. Only the full run of the tests showed that.
+
 Most new tests were seen to fail without their fixes. Those of teams' files and ended tokens in Rust were not, nor the simulator's three scenes of the trail's anchor. Most new tests of real processes did not get ten runs.
 
 ## What was run

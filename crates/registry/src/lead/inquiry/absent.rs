@@ -85,8 +85,10 @@ impl Review<'_> {
     fn has_stayed_out(&self, node: &NodeId, choice: &Choice, tip: &Header) -> bool {
         let witnesses = &self.inquiry.witnesses;
         let fenced = self.panel.witnesses.get(node);
+        // One that gets no keys tells its note too, since it can't open its folder to compare.
+        let is_later = |seen: Mark| !has_passed(choice.view, seen.era, seen.epoch);
         // † A folder that is behind its note may have only an earlier view.
-        if fenced.is_some_and(|it| it.disk.is_some() || it.noted.is_some()) {
+        if fenced.is_some_and(|it| it.disk.is_some() || it.noted.is_some_and(is_later)) {
             return self.answer_of(node, choice, tip).is_some();
         }
         let mut shown = witnesses.views_shown_by(node).peekable();
