@@ -114,6 +114,7 @@ one. A fault at a restart ends when the processes start.
 | `recipe_share`, `proxied_share` | Further plain clients: those that follow [the recipe](../../docs/reference/api.md#when-a-node-is-cut-off), and those behind a real `haproxy` with `deploy/haproxy.cfg` |
 | `drop_silent_above = N` | The admins order `node minimum N --drop-silent`. While more than N/2 nodes are up, the silence of the others then excuses no outage |
 | `log_in = true` | Library clients [log in](../../docs/use/login.md) with tokens from an issuer of the lab's |
+| `lease_derives = false` | Every app has `lease-derives off` |
 | `platform_policy = true` | Each app has three roles and some shares, and with `log_in` a mapping of its own |
 | `new_identities = true` | A client that reconnects does so as a new instance, with its own certificate or token |
 | `get_previous_per_s` in a phase | Reads of the previous value |

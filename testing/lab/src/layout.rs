@@ -20,6 +20,8 @@ pub struct Sites {
     pub authorities: Vec<Site>,
     pub replicas: Vec<Site>,
     pub nodes: Vec<Site>,
+    /// Only for a cluster that spans machines.
+    pub witnesses: Vec<Site>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +105,7 @@ impl Sites {
             authorities,
             replicas,
             nodes,
+            witnesses: Vec::new(),
         };
         let complete = [&sites.authorities, &sites.replicas, &sites.nodes].map(Vec::len);
         ensure!(
@@ -187,6 +190,20 @@ impl Operator {
             })
         };
         sites.par_iter().enumerate().map(issue).collect()
+    }
+
+    /// Makes the folder `witness-N`.
+    pub fn make_witness(&self, number: usize, site: &Site) -> Result<()> {
+        let mut command = self.command(["witness", "new", "--address", &site.address, "--out"]);
+        command.arg(self.folder.join(format!("witness-{number}")));
+        output_of(command).map(drop)
+    }
+
+    /// Each is `ID@HOST:PORT`.
+    pub fn name_witnesses(&self, names: &[String]) -> Result<()> {
+        let mut command = self.command(["witness", "set"]);
+        command.args(names);
+        output_of(command).map(drop)
     }
 
     /// Allows another executable on a cluster that has not started, and gives each server the signed release.

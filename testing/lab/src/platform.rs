@@ -40,6 +40,15 @@ pub fn apply_policy(operator: &Operator) -> Result<()> {
     })
 }
 
+pub fn turn_leased_derives_off(operator: &Operator) -> Result<()> {
+    edit_policy(operator, |policy, names| {
+        for name in names {
+            let app = policy["apps"][name].as_table_mut();
+            (app.expect("an app is a table")).insert("leased_derives".into(), false.into());
+        }
+    })
+}
+
 /// After [`apply_policy`]: changes a role of every app, maps one more service, and revokes `clients` that never connect.
 pub fn administer(operator: &Operator, round: usize, clients: usize) -> Result<()> {
     let mut list = String::new();

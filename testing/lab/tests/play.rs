@@ -5,6 +5,7 @@ use std::process::{Command, Output, Stdio};
 
 use kedge_lab::host::network::Subnet;
 use serde_json::Value;
+use tempfile::TempDir;
 
 const WORKLOAD: &str = "name = 'small'\nnodes = 3\nregistries = 1\napps = 3\nclients = 12\nsecrets = 60\n\
     [[phase]]\nseconds = 8\nderive_per_s = 100\nget_per_s = 100\nput_per_s = 40\ncas_per_s = 10\n\
@@ -22,8 +23,8 @@ const ROLES: [&str; 9] = [
     "node",
 ];
 
-/// The output of each machine, the check's first. The last machine gets `last_options` too.
-fn play(workload: &str, last_options: &[&str]) -> Vec<Output> {
+/// Their folder, and the output of each machine, the check's first. The last machine gets `last_options` too.
+fn play(workload: &str, last_options: &[&str]) -> (TempDir, Vec<Output>) {
     let folder = tempfile::tempdir().unwrap();
     let (subnet, _claim) = Subnet::claim().unwrap();
     let host = |number| subnet.server(0, number).unwrap();
@@ -36,7 +37,12 @@ fn play(workload: &str, last_options: &[&str]) -> Vec<Output> {
             first_port + 3 * number
         )
     };
-    let hosts: String = ROLES.iter().enumerate().map(line).collect();
+    let mut hosts: String = ROLES.iter().enumerate().map(line).collect();
+    // Beside other servers, on the ports that the loads leave free.
+    for number in 0..3 {
+        let port = first_port + 3 + 2 * number;
+        hosts += &format!("witness local {}:{port}\n", host(3 + number));
+    }
     fs::write(folder.path().join("hosts"), hosts).unwrap();
     fs::write(folder.path().join("w.toml"), workload).unwrap();
     let start = |number| {
@@ -52,15 +58,15 @@ fn play(workload: &str, last_options: &[&str]) -> Vec<Output> {
             .unwrap()
     };
     let machines: Vec<_> = (0..ROLES.len()).map(start).collect();
-    machines
+    let outputs = machines
         .into_iter()
-        .map(|it| it.wait_with_output().unwrap())
-        .collect()
+        .map(|it| it.wait_with_output().unwrap());
+    (folder, outputs.collect())
 }
 
 #[test]
 fn machines_share_a_load_and_its_faults_and_one_checks_them_with_measured_clocks() {
-    let outputs = play(WORKLOAD, &[]);
+    let (_, outputs) = play(WORKLOAD, &[]);
     assert!(outputs.iter().all(|it| it.status.success()), "{outputs:#?}");
     let report: Value = serde_json::from_slice(&outputs[0].stdout).unwrap();
     assert!(
@@ -80,8 +86,27 @@ fn machines_share_a_load_and_its_faults_and_one_checks_them_with_measured_clocks
 }
 
 #[test]
+fn witnesses_on_other_machines_are_named_and_hear_of_the_writes() {
+    let workload = WORKLOAD.split("[[fault]]").next().unwrap();
+    let (folder, outputs) = play(&format!("witnesses = true\n{workload}"), &[]);
+    assert!(outputs.iter().all(|it| it.status.success()), "{outputs:#?}");
+    let files = kedge_lab::host::disk::files(folder.path()).into_iter();
+    let metrics = files.filter(|it| it.to_string_lossy().contains("results/witness-"));
+    let last_write = |file| {
+        let text = fs::read_to_string(folder.path().join(file)).unwrap();
+        let mut lines = text.lines();
+        let version = lines.find_map(|it| it.strip_prefix("kedge_witness_version "))?;
+        version.parse::<u64>().ok()
+    };
+    let told = Vec::from_iter(metrics.filter_map(last_write));
+    let is_past_the_preload = |&version: &u64| version > 60;
+    assert_eq!(told.len(), 3);
+    assert!(told.iter().all(is_past_the_preload), "{told:?}");
+}
+
+#[test]
 fn a_machine_with_another_workload_ends_the_run_everywhere() {
-    let outputs = play(WORKLOAD, &["--seed", "2"]);
+    let (_, outputs) = play(WORKLOAD, &["--seed", "2"]);
     assert!(
         outputs.iter().all(|it| it.status.code() == Some(3)),
         "{outputs:#?}"
@@ -98,7 +123,7 @@ fn all_machines_strike_the_same_sequencer_while_it_keeps_changing() {
         let at_s = 1.0 + 0.7 * f64::from(number);
         workload += &format!("[[fault]]\nat_s = {at_s}\ndo = 'restart'\ntarget = 'sequencer'\n");
     }
-    let outputs = play(&workload, &[]);
+    let (_, outputs) = play(&workload, &[]);
     assert!(outputs.iter().all(|it| it.status.success()), "{outputs:#?}");
     let struck = |output: &Output| {
         let said = String::from_utf8_lossy(&output.stderr);

@@ -43,7 +43,7 @@ pub fn of(timeline: &Timeline, waits: &Waits) -> Vec<Cause> {
         when: WHEN[when],
         late: late.len(),
         with_queue: late.iter().filter(|it| had_queue(it)).count(),
-        with_lagging_load: late.iter().filter(|it| it.had_lagging_load()).count(),
+        with_lagging_load: late.iter().filter(|it| it.had_lagging_load).count(),
     };
     sorted.into_iter().map(cause).collect()
 }

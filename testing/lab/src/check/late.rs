@@ -111,13 +111,13 @@ fn lateness(class: Class, late: &[&Late], fault: &Struck, timeline: &Timeline) -
 pub fn csv(timeline: &Timeline, waits: &Waits) -> String {
     let start = timeline.start.or(waits.first_second()).unwrap_or(0);
     let mut csv = String::from(
-        "due_s,class,region,wait_ms,send_lag_ms,answered,starting,avoidable,client,machine,node\n",
+        "due_s,class,region,wait_ms,send_lag_ms,answered,starting,avoidable,client,machine,node,load_lagged\n",
     );
     let step = waits.late.len().div_ceil(CSV_ROWS).max(1);
     for late in waits.late.iter().step_by(step) {
         _ = writeln!(
             csv,
-            "{:.3},{},{},{},{},{},{},{},{:?},{},{:08x}",
+            "{:.3},{},{},{},{},{},{},{},{:?},{},{:08x},{}",
             seconds(late.due.saturating_sub(start)),
             late.class.name(),
             late.region,
@@ -128,7 +128,8 @@ pub fn csv(timeline: &Timeline, waits: &Waits) -> String {
             late.is_avoidable(timeline),
             late.client,
             late.machine,
-            late.node
+            late.node,
+            late.had_lagging_load
         );
     }
     csv

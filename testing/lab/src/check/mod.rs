@@ -23,6 +23,7 @@ pub use self::report::{ClassSummary, Figure, Promise, Report, Violation, WindowS
 use self::waits::{Class, Waits};
 pub use self::waits::{DEADLINE, Tally};
 use crate::clock::Offsets;
+use crate::load::Stalls;
 use crate::record::{self, Answer, Micros, Record, Request, Stage, node_tag, seconds};
 use crate::reference::Reference;
 use crate::timeline::{Span, Timeline, Window};
@@ -40,6 +41,8 @@ pub struct Checker {
     waits: Waits,
     reference: Option<Reference>,
     clock_error: Micros,
+    /// Of the process whose record is being added.
+    stalls: Stalls,
 }
 
 impl Checker {
@@ -69,7 +72,7 @@ impl Checker {
     }
 
     pub fn add(&mut self, record: Record) {
-        self.waits.add(&record);
+        self.waits.add(&record, &self.stalls);
         match (&self.reference, record.request, &record.answer) {
             (Some(reference), Request::Derive { path, context }, &Answer::Key(key)) => self
                 .answers
@@ -83,6 +86,9 @@ impl Checker {
             let mut part = Self::new(self.reference.clone(), self.clock_error);
             let folder = path.parent().unwrap_or(path);
             let offsets = Offsets::read(folder)?;
+            let stalls = Stalls::read(path)?.0.into_iter();
+            let common = |(from, to)| (offsets.to_common(from), offsets.to_common(to));
+            part.stalls = Stalls(stalls.map(common).collect());
             let mut widest = self.clock_error;
             record::read(path, |mut record| {
                 let (offset, error) = offsets.at(record.due);
@@ -134,6 +140,9 @@ impl Checker {
         let p99 = |class: Class| classes[class as usize].quantile_of_all_ms(0.99);
         let avoidable = waits.late.iter().filter(|late| late.is_avoidable(timeline));
         let avoidable_late = avoidable.count() as u64;
+        let (late, untouched) = (all.requests - all.on_time, all.requests - waits.held_up);
+        let lagged = waits.late.iter().filter(|it| it.had_lagging_load);
+        let late_with_lagging_load = lagged.count() as u64;
         let faults = late::by_fault(timeline, &waits);
         let p99s = faults.iter().flat_map(|fault| &fault.p99_ms);
         let values = [
@@ -197,9 +206,11 @@ impl Checker {
                 .iter()
                 .map(|(&(kind, class), tally)| (kind, ClassSummary::new(class.name(), tally)))
                 .collect(),
-            late_with_lagging_load: waits.late.iter().filter(|it| it.had_lagging_load()).count()
-                as u64,
-            late: all.requests - all.on_time,
+            late_with_lagging_load,
+            requests_with_lagging_load: waits.held_up,
+            on_time_share_without_lagging_load: (untouched > 0)
+                .then(|| 1.0 - (late - late_with_lagging_load) as f64 / untouched as f64),
+            late,
             avoidable_late,
             causes: causes::of(timeline, &waits),
             back_on_time_s: causes::back_on_time_s(timeline, &waits),

@@ -60,6 +60,16 @@ impl fmt::Display for Report {
             "{} were late, {} of them avoidably.",
             self.late, self.avoidable_late
         )?;
+        writeln!(
+            f,
+            "The load's own stalls touched {} requests, and {} of the late ones. Of the others, {}% were on time.",
+            self.requests_with_lagging_load,
+            self.late_with_lagging_load,
+            number(
+                self.on_time_share_without_lagging_load.map(|it| it * 100.0),
+                5
+            )
+        )?;
         if !self.causes.is_empty() {
             writeln!(f, "{:<52}late  with a queue  load lagged", "")?;
         }

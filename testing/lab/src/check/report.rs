@@ -26,8 +26,12 @@ pub struct Report {
     /// The same by the kind of client.
     pub clients: Vec<(ClientKind, ClassSummary)>,
     pub late: u64,
-    /// The late requests that the load itself sent over a fifth of their deadline late.
+    /// The requests whose load sent them late, or stalled, for over a fifth of their deadline.
+    pub requests_with_lagging_load: u64,
+    /// The late ones among those.
     pub late_with_lagging_load: u64,
+    /// Among the other requests.
+    pub on_time_share_without_lagging_load: Option<f64>,
     /// The late requests that were made while the promises allowed an answer.
     pub avoidable_late: u64,
     pub causes: Vec<Cause>,

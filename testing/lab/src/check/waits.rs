@@ -7,6 +7,7 @@ use std::sync::Arc;
 use hdrhistogram::Histogram;
 use rayon::prelude::*;
 
+use crate::load::Stalls;
 use crate::timeline::Span;
 use crate::{
     record::{ClientKind, Micros, Record, Request, SECOND, Stage, seconds},
@@ -51,6 +52,8 @@ pub struct Waits {
     /// The requests, and those on time.
     by_app: BTreeMap<(u32, Class), (u64, u64)>,
     pub late: Vec<Late>,
+    /// The requests that the load held up, whether or not they were late.
+    pub held_up: u64,
     writes: Vec<Write>,
     write_answers: Vec<Micros>,
     /// When each node last answered anything.
@@ -85,7 +88,7 @@ impl Class {
 }
 
 impl Waits {
-    pub fn add(&mut self, record: &Record) {
+    pub fn add(&mut self, record: &Record, stalls: &Stalls) {
         if record.answer.is_answer() {
             let last = self.last_answer.entry(record.node).or_default();
             *last = record.answered_after().max(*last);
@@ -102,6 +105,10 @@ impl Waits {
             .filter(|&wait| record.answer.is_answer() && wait <= DEADLINE);
         let deadline = class.deadline();
         let is_late = wait.is_none_or(|wait| wait > deadline);
+        // Judged over the time that it was allowed, and not the time that it took, or waiting would excuse a request.
+        let stalled = stalls.between(record.due, record.due + deadline);
+        let had_lagging_load = stalled.max(record.lag.into()) > deadline / 5;
+        self.held_up += u64::from(had_lagging_load);
         let starting = record.stage == Stage::Starting;
         for tally in [
             self.by_second
@@ -120,6 +127,7 @@ impl Waits {
                 due: record.due,
                 wait: record.wait,
                 lag: record.lag,
+                had_lagging_load,
                 class,
                 region: record.region,
                 client: record.client,
@@ -167,6 +175,7 @@ impl Waits {
             self.count_for(key, counts);
         }
         self.late.append(&mut other.late);
+        self.held_up += other.held_up;
         for (node, at) in other.last_answer {
             let last = self.last_answer.entry(node).or_default();
             *last = at.max(*last);
@@ -355,6 +364,8 @@ pub struct Late {
     pub due: Micros,
     pub wait: u32,
     pub lag: u32,
+    /// Its load sent it late, or stalled, for over a fifth of the time that it was allowed.
+    pub had_lagging_load: bool,
     pub class: Class,
     pub region: u8,
     pub client: ClientKind,
@@ -374,11 +385,6 @@ pub(super) const IN_FLIGHT: Micros = SECOND / 4;
 const LEASE: Micros = 8 * SECOND;
 
 impl Late {
-    /// A thread that sends this late is as late to read the answers, and to shake hands.
-    pub fn had_lagging_load(&self) -> bool {
-        Micros::from(self.lag) > self.class.deadline() / 5
-    }
-
     /// False only if the promises allowed no answer when it was made.
     pub fn is_avoidable(&self, timeline: &Timeline) -> bool {
         let within = |spans: &[Span], grace: Micros| {

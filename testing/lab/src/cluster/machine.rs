@@ -16,6 +16,9 @@ impl Cluster {
         let mut manifest = operator.lay_out(sites, spec.min_nodes, None)?;
         manifest.spares = manifest.nodes.split_off(spec.nodes);
         manifest.write(&operator.folder)?;
+        for (number, site) in sites.witnesses.iter().enumerate() {
+            operator.make_witness(number, site)?;
+        }
         spec.upgrade_to
             .iter()
             .try_for_each(|new| operator.allow_everywhere(new))

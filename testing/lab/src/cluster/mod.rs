@@ -128,6 +128,7 @@ impl Cluster {
             authorities: sites(spec.regions.len())?,
             replicas: sites(spec.replicas)?,
             nodes: sites(spec.nodes)?,
+            witnesses: Vec::new(),
         };
         let manifest = operator.lay_out(&sites, spec.min_nodes, Some(subnet))?;
         spec.upgrade_to
@@ -170,6 +171,9 @@ impl Cluster {
         }
         for (number, site) in sites.replicas.iter().enumerate() {
             places.push(self.place(Id::Replica(number), "registry", site, None)?);
+        }
+        for (number, site) in sites.witnesses.iter().enumerate() {
+            places.push(self.place(Id::Witness(number), "witness", site, None)?);
         }
         self.host(places)?;
         self.host_nodes(0, nodes)

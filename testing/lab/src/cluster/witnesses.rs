@@ -7,7 +7,7 @@ use kedge_core::witnesses::COUNT;
 use kedge_server::witness::ID_FILE;
 
 use super::{Cluster, Id, site};
-use crate::wait;
+use crate::{layout::Site, wait};
 
 impl Cluster {
     /// Starts them in the regions in turn, and returns once the admins have named them.
@@ -16,25 +16,20 @@ impl Cluster {
         for number in 0..COUNT {
             let id = Id::Witness(number);
             let site = site(&self.spec, self.subnet()?, number, self.servers.len())?;
-            let place = self.place(id, "witness", &site, None)?;
-            let folder = place.folder.to_string_lossy();
-            (self.operator).run(&[
-                "witness",
-                "new",
-                "--address",
-                &site.address,
-                "--out",
-                &folder,
-            ])?;
-            self.host(vec![place])?;
+            self.operator.make_witness(number, &site)?;
+            self.host(vec![self.place(id, "witness", &site, None)?])?;
             self[id].start()?;
-            let read = || Ok(fs::read_to_string(self[id].data().join(ID_FILE))?);
-            let name = wait::for_ok(&format!("{id} has written its id"), read)?;
-            names.push(format!("{}@{}", name.trim(), site.address));
+            names.push(self.witness_name(id, &site)?);
             ids.push(id);
         }
-        let names = names.iter().map(String::as_str);
-        (self.operator).run(&Vec::from_iter(["witness", "set"].into_iter().chain(names)))?;
+        self.operator.name_witnesses(&names)?;
         Ok(ids)
+    }
+
+    /// What admins call a witness that has been started on this machine.
+    pub fn witness_name(&self, id: Id, site: &Site) -> Result<String> {
+        let read = || Ok(fs::read_to_string(self[id].data().join(ID_FILE))?);
+        let name = wait::for_ok(&format!("{id} has written its id"), read)?;
+        Ok(format!("{}@{}", name.trim(), site.address))
     }
 }

@@ -3,6 +3,7 @@
 mod balancers;
 mod pace;
 mod recorder;
+mod stalls;
 pub mod worker;
 
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+pub use self::stalls::Stalls;
 use crate::host::disk;
 use crate::host::process::{Group, Helper, find_program, raise_file_limit};
 use crate::issuer::Issuer;
@@ -197,6 +199,9 @@ pub fn admit(workload: &Workload, operator: &Operator) -> Result<()> {
     }
     if workload.platform_policy {
         crate::platform::apply_policy(operator)?;
+    }
+    if !workload.lease_derives {
+        crate::platform::turn_leased_derives_off(operator)?;
     }
     Ok(())
 }

@@ -17,7 +17,7 @@ use tokio::task::{JoinSet, LocalSet};
 use super::balancers::Balancers;
 use super::pace::Pacer;
 use super::recorder::{Ask, Recorder};
-use super::{Order, Setup};
+use super::{Order, Setup, Stalls};
 use crate::caller::{Caller, Protocol};
 use crate::check::DEADLINE;
 use crate::host::process::{hear_from_lab, tell_lab};
@@ -95,6 +95,8 @@ pub fn run() -> Result<()> {
         .enable_all()
         .build()?;
     LocalSet::new().block_on(&runtime, async {
+        let stalls = Rc::<RefCell<Stalls>>::default();
+        tokio::task::spawn_local(Stalls::watch(stalls.clone()));
         while let Some(order) = orders.recv().await {
             worker.last_answer.set(Instant::now());
             let done = match order {
@@ -105,6 +107,7 @@ pub fn run() -> Result<()> {
                 Order::ReadBack => worker.read_back().await,
             };
             worker.recorder.flush()?;
+            stalls.borrow().write(&worker.setup.record)?;
             tell_lab(&done.err().map(|error| format!("{error:#}")))?;
         }
         Ok(())

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
+use kedge_core::witnesses::COUNT;
 use kedge_server::config::host_of;
 
 use crate::layout::{Site, Sites};
@@ -20,8 +21,24 @@ pub struct Cast {
 impl Cast {
     /// As on one machine, the servers of each kind take the workload's regions in turn.
     pub fn new(hosts: &str, workload: &Workload, added_nodes: usize) -> Result<Self> {
-        let roles = ["authority", "registry", "node", "load", "check", "abuse"];
-        let [authorities, replicas, nodes, loads, checks, abuses] = Site::parse_list(hosts, roles)?;
+        let roles = [
+            "authority",
+            "registry",
+            "node",
+            "witness",
+            "load",
+            "check",
+            "abuse",
+        ];
+        let [
+            authorities,
+            replicas,
+            nodes,
+            witnesses,
+            loads,
+            checks,
+            abuses,
+        ] = Site::parse_list(hosts, roles)?;
         let deal = |role: &str, mut free: Vec<Site>, count| {
             let take = |region: &String| {
                 let first = free.iter().position(|site| site.region == *region);
@@ -41,10 +58,6 @@ impl Cast {
             checks.len() == 1 && !loads.is_empty(),
             "name one check, and at least one load"
         );
-        ensure!(
-            !workload.witnesses,
-            "only `run` can give a cluster witnesses"
-        );
         for site in loads.iter().chain(&checks).chain(&abuses) {
             workload.region_index(&site.region)?;
         }
@@ -54,6 +67,11 @@ impl Cast {
                 authorities: deal("authority", authorities, workload.regions.len())?,
                 replicas: deal("registry", replicas, workload.registries)?,
                 nodes: deal("node", nodes, workload.nodes + added_nodes)?,
+                witnesses: deal(
+                    "witness",
+                    witnesses,
+                    usize::from(workload.witnesses) * COUNT,
+                )?,
             },
             abuse: abuses.into_iter().next(),
             loads,
@@ -102,8 +120,13 @@ impl Cast {
             authorities,
             replicas,
             nodes,
+            witnesses,
         } = &self.sites;
-        authorities.iter().chain(replicas).chain(nodes)
+        authorities
+            .iter()
+            .chain(replicas)
+            .chain(nodes)
+            .chain(witnesses)
     }
 }
 

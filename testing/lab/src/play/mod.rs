@@ -37,10 +37,12 @@ struct Player<'a> {
     out: PathBuf,
 }
 
-/// The folders under `--out`: the cluster's files, this machine's results, and on the check every machine's.
+/// The folders under `--out`: the cluster's files, this machine's results, on the check every machine's, and the
+/// names of the witnesses that run here.
 const CLUSTER: &str = "cluster";
 const RESULTS: &str = "results";
 const MACHINES: &str = "machines";
+const WITNESSES: &str = "witnesses";
 const TIMELINE: &str = "timeline.json";
 const MASTER_SECRET: &str = "master-secret";
 /// From the last machine's being ready to the first phase.
@@ -231,7 +233,29 @@ impl Player<'_> {
         seat.meet()?;
         cluster.wait_serving(&cluster.here(&cluster.nodes()))?;
         seat.meet()?;
+        self.name_witnesses(seat, &cluster)?;
         Ok(cluster)
+    }
+
+    /// A witness draws its id on its own machine, which hands that in for the admin.
+    fn name_witnesses(&self, seat: &mut Seat, cluster: &Cluster) -> Result<()> {
+        let witnesses = (0..).map(Id::Witness).zip(&self.cast.sites.witnesses);
+        let folder = self.out.join(WITNESSES);
+        fs::create_dir(&folder)?;
+        for (id, site) in witnesses.clone().filter(|&(id, _)| cluster[id].is_here) {
+            fs::write(folder.join(id.to_string()), cluster.witness_name(id, site)?)?;
+        }
+        seat.hand_in(&folder)?;
+        seat.meet()?;
+        if self.checks() && self.workload.witnesses {
+            let machines = self.out.join(MACHINES);
+            let read = |(id, site): (Id, _)| {
+                fs::read_to_string(machines.join(host(site)).join(id.to_string()))
+            };
+            let names = witnesses.map(read).collect::<Result<Vec<_>, _>>()?;
+            cluster.operator.name_witnesses(&names)?;
+        }
+        seat.meet().map(drop)
     }
 
     fn load(&self) -> Result<Option<Load>> {

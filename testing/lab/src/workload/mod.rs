@@ -64,6 +64,9 @@ pub struct Workload {
     /// Each app has roles and shares, and with `log_in` a mapping of its own.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub platform_policy: bool,
+    /// False makes each derive wait for the registry, in every app.
+    #[serde(default = "default_lease_derives", skip_serializing)]
+    pub lease_derives: bool,
     /// On each load machine. By default, just enough for the steady load.
     pub load_processes: Option<NonZeroU32>,
     /// Clients know only of this many key nodes, the first. By default they get seeds from among all.
@@ -494,6 +497,10 @@ fn within(name: &str, value: f64, max: f64) -> Result<()> {
     ensure!(value >= 0.0, "{name} must be 0 or more, not {value}");
     ensure!(value <= max, "{name} must be at most {max}, not {value}");
     Ok(())
+}
+
+fn default_lease_derives() -> bool {
+    true
 }
 
 fn default_registries() -> usize {

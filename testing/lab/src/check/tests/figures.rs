@@ -272,3 +272,23 @@ fn late_requests_are_sorted_by_whose_they_were_and_what_went_on() {
     assert_eq!(Vec::from_iter(causes), expected);
     assert_eq!(report.back_on_time_s, Some(2.0));
 }
+
+#[test]
+fn a_stall_of_the_load_sets_apart_only_the_requests_whose_allowed_time_it_took() {
+    let mut checker = Checker {
+        stalls: crate::load::Stalls(vec![(START + SECOND, START + SECOND + 300_000)]),
+        ..Checker::default()
+    };
+    // The first was late before the stall began. It touched the next two, of which one was on time.
+    for (ms, wait_ms) in [(500, 900), (900, 5), (1000, 305), (1290, 15), (2000, 5)] {
+        let (path, context) = (0, 0);
+        let derive = Request::Derive { path, context };
+        checker.add(at(ms, wait_ms, derive, Answer::Key([1; 8])));
+    }
+    let report = checker.report(&Timeline::default(), &BTreeMap::new());
+    assert_eq!(report.figure("min_on_time_share"), Some(0.6));
+    assert_eq!((report.late, report.late_with_lagging_load), (2, 1));
+    assert_eq!(report.requests_with_lagging_load, 2);
+    let others = report.on_time_share_without_lagging_load.unwrap();
+    assert!((others - 2.0 / 3.0).abs() < 1e-9, "{others}");
+}
