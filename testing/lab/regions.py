@@ -24,8 +24,8 @@ from typing import Any
 
 CLONE_NEWNET = 0x40000000
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
-# A server's traffic then takes few packets.
-MTU = 60000
+# As between real regions. TCP's first windows count packets.
+MTU = 1500
 # Packets are carried in batches, so each takes up to twice this too long.
 TICK_S = 0.001
 

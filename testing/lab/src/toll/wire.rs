@@ -24,7 +24,8 @@ use crate::host::routes::ip;
 use crate::workload;
 
 const DEVICE: &str = "wire";
-const MTU: u16 = 9000;
+/// As between real regions. A larger one would hide how long TCP takes to open its windows, which count packets.
+const MTU: u16 = 1500;
 /// Each way, as in a network card's ring.
 const QUEUE_PACKETS: usize = 2048;
 /// From one queue, before the next has its turn.
