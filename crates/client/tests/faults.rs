@@ -435,6 +435,21 @@ async fn a_lease_from_a_new_branch_is_taken_only_if_that_has_what_the_client_wro
 }
 
 #[tokio::test]
+async fn a_client_asks_about_a_new_branch_by_name_even_if_its_epoch_has_not_leapt() {
+    let cluster = Cluster::start(&["a"]).await;
+    let client = impatient(cluster.config());
+    until("it is served", async || client.ready().await.is_ok()).await;
+    for old in [0, 1] {
+        let leases = cluster.nodes[0].seen.lock().leases;
+        let renewed = async || cluster.nodes[0].seen.lock().leases > leases + 1;
+        until("it renews", renewed).await;
+        cluster.state.lock().branch = old + 1;
+        let asked = || cluster.nodes[0].seen.lock().branches.last().map(|it| it.0);
+        until("it asks", async || asked() == Some(old)).await;
+    }
+}
+
+#[tokio::test]
 async fn strangers_are_told_apart_from_outages() {
     let (ours, theirs) = (Cluster::start(&["a"]).await, Cluster::start(&["a"]).await);
     let credential = Credential::from_pem(&theirs.pem()).unwrap();

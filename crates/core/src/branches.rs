@@ -5,7 +5,10 @@
 //! *branch* begins: epoch and term leap by chance, and the view notes where its parent ended. A view
 //! lists all of its branch's ancestors, so anyone can tell what it descends from.
 
-use std::ops::Range;
+use std::{
+    cmp::Reverse,
+    ops::{Range, RangeInclusive},
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +36,7 @@ pub struct Mark {
     /// Release 0.4.0 gives the time at which its branch began, which lies between that number and the next.
     #[serde(alias = "began_ms")]
     pub founding: Option<u64>,
-    /// Blocks, stamps and leases name none. Theirs is the branch whose numbers are [near](are_near).
+    /// Blocks and stamps name none. Theirs is the branch whose numbers are [near](are_near).
     #[serde(default, with = "since_5")]
     pub branch: Option<BranchId>,
 }
@@ -122,7 +125,7 @@ pub struct TermEnd {
     pub height: u64,
 }
 
-/// The newest view and the highest anchored block of one branch.
+/// The newest view and the highest anchored block of one branch, as a recovery or a lease knew them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
     pub epoch: u64,
@@ -143,6 +146,9 @@ pub enum Version {
 pub struct Seen {
     pub version: u64,
     pub height: u64,
+    /// Its lease's, if a member has [named it](crate::frames::Reply::Leased).
+    #[serde(with = "since_8")]
+    pub branch: Option<BranchId>,
 }
 
 /// Oldest first, each the parent of the next.
@@ -198,6 +204,32 @@ impl Mark {
     }
 }
 
+impl Kept {
+    /// The highest of each branch. `own` are the epochs of the one that the recovery goes on from.
+    pub fn by_branch(own: RangeInclusive<u64>, held: impl Iterator<Item = Self>) -> Vec<Self> {
+        // Clients look for that one by its end, however long ago its last block was.
+        let end = *own.end();
+        let mut all = Vec::from_iter(held.map(|it| match own.contains(&it.epoch) {
+            true => Self { epoch: end, ..it },
+            false => it,
+        }));
+        // An empty list would pass for one of format 4.
+        all.push(Self {
+            epoch: end,
+            version: 0,
+        });
+        all.sort_by_key(|it| Reverse(it.epoch));
+        all.dedup_by(|earlier, last| {
+            let is_same = are_near(earlier.epoch, last.epoch);
+            if is_same {
+                last.version = last.version.max(earlier.version);
+            }
+            is_same
+        });
+        all
+    }
+}
+
 impl Extent {
     pub fn of(mark: &Mark) -> Self {
         Self {
@@ -234,20 +266,24 @@ impl Branch {
             .any(|end| are_near(end.term, term) && term <= end.term && head.height <= end.height)
     }
 
-    fn has_heard_of(&self, epoch: u64) -> bool {
-        (self.weighed.extents.iter()).any(|it| are_near(it.epoch, epoch))
+    fn has_heard_of(&self, lease: &Extent) -> bool {
+        (self.weighed.extents.iter()).any(|it| it.is_on_branch_of(lease))
     }
 
-    /// Whether it is known to have begun with all that a lease of this epoch has shown, up to this version.
-    fn vouches_for(&self, epoch: u64, version: u64, is_of_parent: bool) -> bool {
+    /// Whether it is known to have begun with all that this lease has shown, up to this version.
+    fn vouches_for(&self, lease: &Extent, version: u64, is_of_parent: bool) -> bool {
         let kept = &self.weighed.kept;
+        let epoch = match is_of_parent {
+            true => self.after.epoch,
+            false => lease.epoch,
+        };
         // † A recovery's own version says nothing: its chain may have leapt there on a branch that no view lists.
         if !kept.is_empty() {
             return (kept.iter()).any(|it| are_near(it.epoch, epoch) && version <= it.version);
         }
         // † Format 4 has no room for that list. There only a recovery leaps, which shows by its era.
         let known = (version >> ERA_SHIFT).max(self.after.era.into());
-        (is_of_parent || self.has_heard_of(epoch))
+        (is_of_parent || self.has_heard_of(lease))
             && self.version.least() >> ERA_SHIFT <= known
             && (self.cause == Cause::Raise || self.version.may_reach(version))
     }
@@ -352,6 +388,20 @@ impl Branches {
         &self.0[self.0.partition_point(|it| it.epoch <= epoch)..]
     }
 
+    /// Those that began after the branch of this epoch, and where the first ended that, if it is in this history.
+    fn since(&self, epoch: u64, branch: Option<BranchId>) -> (&[Branch], Option<u64>) {
+        match branch {
+            // † A branch can have any number of epochs, so a lost one's may reach its successors', and pass them.
+            Some(id) if self.lists(id) => (self.after(id.0), self.end_of(id.0)),
+            Some(_) => (self.after(epoch), None),
+            None => (self.after(epoch), self.end_of(epoch)),
+        }
+    }
+
+    fn lists(&self, id: BranchId) -> bool {
+        self.id_at(id.0) == id
+    }
+
     /// † What was seen is measured by where its own branch ends, and not by the present counters.
     /// Only a recovery that has weighed it excuses its loss.
     pub fn has_dropped(&self, seen: &Mark) -> bool {
@@ -360,10 +410,8 @@ impl Branches {
 
     /// Unless it `may_be_lost`, a founding covers only as much of it as a plain recovery would.
     pub(crate) fn has_dropped_if(&self, seen: &Mark, may_be_lost: bool) -> bool {
-        let later = self.after(seen.epoch);
-        let is_foreign = self.is_foreign(seen);
-        let end = self.end_of(seen.epoch).filter(|_| !is_foreign);
-        (later.first()).is_some_and(|next| is_foreign || !next.keeps(seen))
+        let (later, end) = self.since(seen.epoch, seen.branch);
+        (later.first()).is_some_and(|next| self.is_foreign(seen) || !next.keeps(seen))
             && !later
                 .iter()
                 .any(|it| it.has_weighed(seen, end, may_be_lost))
@@ -386,36 +434,39 @@ impl Branches {
 
     /// Whether this history has parted from that epoch's, within the present era.
     pub fn disowns(&self, epoch: u64) -> bool {
-        let mut later = self.after(epoch).iter();
-        later
-            .clone()
-            .next()
-            .is_some_and(|next| next.after.epoch < epoch)
-            && !later.any(Branch::is_recovery)
+        self.has_parted_from(epoch, None)
     }
 
-    /// † Whether a client that has seen this version, under a lease of this epoch, knows of what this
+    fn has_parted_from(&self, epoch: u64, branch: Option<BranchId>) -> bool {
+        let (later, _) = self.since(epoch, branch);
+        let is_left_out = branch.is_some_and(|id| !self.lists(id));
+        (is_left_out || later.first().is_some_and(|next| next.after.epoch < epoch))
+            && !later.iter().any(Branch::is_recovery)
+    }
+
+    /// † Whether a client that has seen this version, under this lease, knows of what this
     /// history has lost without the admins' leave.
-    pub fn has_forgotten(&self, epoch: u64, version: u64) -> bool {
-        let (later, is_listed) = (self.after(epoch), self.end_of(epoch).is_some());
+    pub fn has_forgotten(&self, lease: &Extent, version: u64) -> bool {
+        let (later, end) = self.since(lease.epoch, lease.branch);
+        let (epoch, is_listed) = (lease.epoch, end.is_some());
         let vouches = |(place, it): (_, &Branch)| {
             // † Another history's versions say nothing of this one's.
-            it.vouches_for(epoch, version, is_listed && place == 0)
+            it.vouches_for(lease, version, is_listed && place == 0)
         };
         let is_lost = version > 0 && !later.is_empty() && !later.iter().enumerate().any(vouches);
         let is_later = |it: &Branch| it.epoch > epoch || u64::from(it.era) > version >> ERA_SHIFT;
         let mut before_a_loss = later.iter().rev().skip_while(|it| it.cause != Cause::Loss);
         // † As with a stranger, the client's branch may have begun after a founding that never heard of it.
-        let is_known = is_listed || before_a_loss.any(|it| it.has_heard_of(epoch));
+        let is_known = is_listed || before_a_loss.any(|it| it.has_heard_of(lease));
         let is_excused = is_known && self.foundings().any(is_later);
-        self.disowns(epoch) || (is_lost && !is_excused)
+        self.has_parted_from(epoch, lease.branch) || (is_lost && !is_excused)
     }
 
-    /// Whether this history lacks the block that a lease of this epoch named, and no recovery has weighed that.
+    /// Whether this history lacks the block that this lease named, and no recovery has weighed that.
     /// An answer without a version, such as "not found", may have rested on it.
-    pub fn has_lost_block(&self, epoch: u64, height: u64) -> bool {
-        let later = self.after(epoch);
-        (later.first()).is_some_and(|next| next.after.head.height < height)
+    pub fn has_lost_block(&self, lease: &Extent) -> bool {
+        let (later, _) = self.since(lease.epoch, lease.branch);
+        (later.first()).is_some_and(|next| next.after.head.height < lease.height)
             && !later.iter().any(Branch::is_recovery)
     }
 

@@ -15,6 +15,7 @@ use std::{collections::BTreeMap, time::Duration};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{
+    branches::{BranchId, Seen},
     derive::DeriveRequest,
     error::{Error, Reason},
     format::Format,
@@ -86,7 +87,7 @@ pub enum Request<'a> {
         signer: Option<crate::ids::PublicKey>,
         /// The most that the client has been given under its last lease.
         #[serde(with = "crate::format::since_4")]
-        seen: Option<crate::branches::Seen>,
+        seen: Option<Seen>,
     },
     /// Answered by [`Reply::Secret`].
     Get { name: &'a str, which: Which },
@@ -180,6 +181,9 @@ pub enum Reply<'a> {
         lease: Lease,
         roster: RosterUpdate,
         format: Format,
+        /// The one that has the lease's epoch. Older clients could not read it among the signed terms.
+        #[serde(with = "crate::format::since_8")]
+        branch: Option<BranchId>,
     },
     /// Unasked, with id 0: the version that the next reply rests on. A client of release 0.4.0 gets [`Self::reached`] instead.
     Reached(u64),
@@ -205,6 +209,7 @@ impl ReplyFrame<'_> {
                 lease,
                 roster,
                 format: Format::V4,
+                branch: None,
             },
             other => other,
         };
@@ -212,7 +217,10 @@ impl ReplyFrame<'_> {
     }
 
     /// For a client that reads formats up to this one. Those of release 0.4.0 still read and derive at format 6.
-    pub fn for_client(self, format: Format) -> Self {
+    pub fn for_client(mut self, format: Format) -> Self {
+        if let Reply::Leased { branch, .. } = &mut self.reply {
+            branch.take_if(|_| format < Format::V8);
+        }
         let reply = match (self.reply, format >= Format::V5) {
             (Reply::Error(error @ Error { reason, .. }), true) => Reply::Refused(error, reason),
             (Reply::Leased { lease, roster, .. }, false) => Reply::Lease { lease, roster },

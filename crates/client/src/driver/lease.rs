@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     beacon::Vouched,
-    branches::{LEAPS, Seen, are_near},
+    branches::{BranchId, LEAPS, Seen, are_near},
     error::Code,
     format::Format,
     frames::{Reply, Request, RosterUpdate},
@@ -36,6 +36,8 @@ pub(super) struct Leaseholder {
     held: Option<Held>,
     /// The least that the cluster has, as a member last said with a lease. Until then its first will do, if that is served.
     pub format: Option<Format>,
+    /// The lease's, as a member has named it.
+    branch: Option<BranchId>,
     /// Stands in for the first lease.
     vouched: Option<(Vouched, Duration)>,
     good: bool,
@@ -66,6 +68,7 @@ impl Leaseholder {
             format: Some(trust.first_format).filter(|it| *it >= Format::OLDEST),
             trust,
             held: None,
+            branch: None,
             vouched: None,
             good: false,
             renew_at: Some(now),
@@ -181,6 +184,7 @@ impl Leaseholder {
         let seen = self.is_in_doubt.then(|| Seen {
             version: self.seen,
             height: self.confirmed_height().unwrap_or(0),
+            branch: self.branch,
         });
         let signer = self.trust.signer;
         Request::Lease {
@@ -211,7 +215,7 @@ impl Leaseholder {
     pub fn accept(
         &mut self,
         link: LinkId,
-        lease: &Lease,
+        (lease, branch): (&Lease, Option<BranchId>),
         update: &RosterUpdate,
         now: Instant,
     ) -> Result<Option<Arc<Roster>>, Error> {
@@ -230,8 +234,10 @@ impl Leaseholder {
                  otherwise bring back newer disks, or restart this client to accept the loss",
             ));
         }
+        // † A leap from old disks can land among the epochs that they have lost.
+        let is_renamed = self.branch.zip(branch).is_some_and(|(old, new)| old != new);
         // † Its epoch and height may have passed those that this client saw on another.
-        if !self.is_in_doubt && before.is_some_and(|it| it.has_leapt_to(&terms)) {
+        if !self.is_in_doubt && (is_renamed || before.is_some_and(|it| it.has_leapt_to(&terms))) {
             return Ok(None);
         }
         let roster = match held {
@@ -257,9 +263,15 @@ impl Leaseholder {
             ends: made + LEASE_LIFETIME,
         });
         self.asked.clear();
+        self.branch.take_if(|_| self.is_in_doubt);
         (self.trouble, self.is_in_doubt) = (None, false);
         self.check();
         Ok(Some(roster))
+    }
+
+    /// With the lease that it has just accepted.
+    pub fn on_members_word(&mut self, format: Format, branch: Option<BranchId>) {
+        (self.format, self.branch) = (Some(format), branch.or(self.branch));
     }
 }
 

@@ -334,9 +334,10 @@ impl Driver {
                 lease,
                 roster,
                 format,
+                branch,
             } => {
-                let roster = self.lease.accept(link, &lease, &roster, now);
-                roster.map(|roster| roster.map(|it| (it, format)))
+                let roster = self.lease.accept(link, (&lease, branch), &roster, now);
+                roster.map(|roster| roster.map(|it| (it, format, branch)))
             }
             Reply::Error(error) => Err(error.into()),
             _ => return self.reject(index, "its reply does not fit the request"),
@@ -346,7 +347,7 @@ impl Driver {
                 self.finish(id, Err(kedge_core::error::Error::stale_lease().into()), now);
                 self.lease.on_new_branch(now);
             }
-            Ok(Some((roster, format))) => {
+            Ok(Some((roster, format, branch))) => {
                 if let Some(call) = self.calls.get_mut(&id) {
                     call.won(link, &mut self.pool, now);
                 }
@@ -355,10 +356,10 @@ impl Driver {
                     self.pool.links[index].end_pause();
                 }
                 self.pool.set_roster(roster, now);
-                // † The registry signs the lease but not the format, so only a member's word counts.
+                // † The registry signs the lease but not the format or the branch, so only a member's word counts.
                 let member = self.pool.links[index].member;
                 match member {
-                    Some(_) => self.lease.format = Some(format),
+                    Some(_) => self.lease.on_members_word(format, branch),
                     None => self.lease.retry_now(now),
                 }
                 *self.learnt.format.lock() = self.lease.format;

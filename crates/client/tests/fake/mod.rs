@@ -43,6 +43,7 @@ pub struct State {
     pub script: Script,
     pub epoch: u64,
     pub height: u64,
+    pub branch: u64,
     /// The highest version that a client may have seen, if the registry has gone back.
     pub forgot_after: Option<u64>,
     pub roster: Roster,
@@ -84,6 +85,7 @@ impl Cluster {
             script: Script::default(),
             epoch: 1,
             height: 10,
+            branch: 0,
             forgot_after: None,
             roster: Roster::default(),
             changes: vec![],

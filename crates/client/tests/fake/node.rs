@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_client::{Change, Code, Reason};
 use kedge_core::{
+    branches::BranchId,
     crypto::{SecretKey, SigningKey},
     error::Error,
     format::Format,
@@ -86,6 +87,8 @@ pub struct Seen {
     /// The time that the last of those told, if it was a read.
     pub clock_ms: Option<u64>,
     pub leases: usize,
+    /// Each that the client has asked about.
+    pub branches: Vec<BranchId>,
     pub dials: usize,
     /// The connections of so many first dials pass nothing any more.
     pub forgotten: usize,
@@ -295,7 +298,11 @@ impl Node {
         let mut step = None;
         match frame.request {
             Request::Ping | Request::Clock { .. } => {}
-            Request::Lease { .. } => self.seen.lock().leases += 1,
+            Request::Lease { seen: told, .. } => {
+                let mut seen = self.seen.lock();
+                seen.leases += 1;
+                seen.branches.extend(told.and_then(|it| it.branch));
+            }
             Request::Cancel => self.seen.lock().requests += 1,
             _ => {
                 let mut seen = self.seen.lock();
@@ -435,6 +442,7 @@ impl Node {
                 Mood::NamesFormat(format) => format,
                 _ => state.format,
             },
+            branch: Some(BranchId(state.branch)),
         }
     }
 }

@@ -340,7 +340,7 @@ impl<'a> Answers<'a> {
             Answer::Pong => self.reply(id, Reply::Pong),
             Answer::Status(status) => self.reply(id, Reply::Status(&status.to_string())),
             Answer::Lease(leased) => {
-                let (lease, roster, format) = *leased;
+                let (lease, roster, format, branch) = *leased;
                 if self.client.format >= Format::V5 {
                     self.hint(0, pacer::spacing(self.client.lane.service.crowd()));
                 }
@@ -350,6 +350,7 @@ impl<'a> Answers<'a> {
                         lease,
                         roster,
                         format,
+                        branch,
                     },
                 );
             }

@@ -1,6 +1,7 @@
 //! A library client's lease: the registry's signature over its nonce, which a confirm brings.
 
 use kedge_core::{
+    branches::BranchId,
     error::{Code, Error},
     format::Format,
     frames::RosterUpdate,
@@ -16,7 +17,7 @@ impl Client {
         &self,
         asked: &mut LeaseRequest,
         call: Call,
-    ) -> Result<(Lease, RosterUpdate, Format), Error> {
+    ) -> Result<(Lease, RosterUpdate, Format, Option<BranchId>), Error> {
         let (gate, rounds) = (self.gate(), &self.lane.rounds);
         // A new client can do nothing until it has a lease, so it had better try elsewhere.
         if asked.roster.is_none() {
@@ -34,7 +35,11 @@ impl Client {
         let lease =
             (lease.signed_by(asked.signer)).ok_or_else(|| Error::new(Code::Unavailable, why))?;
         self.check_memory(call, asked.seen)?;
-        let format = gate.standing().view.as_ref().map(|view| view.format);
-        Ok((lease, roster, format.ok_or(Refusal::Registering)?))
+        let standing = gate.standing();
+        let view = standing.view.as_ref().ok_or(Refusal::Registering)?;
+        let branch = view.branch_of(lease.terms.unverified().epoch);
+        // The client may name it to any node.
+        let branch = branch.filter(|_| view.format >= Format::V8);
+        Ok((lease, roster, view.format, branch))
     }
 }

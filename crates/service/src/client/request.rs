@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kedge_core::{
-    branches::Seen,
+    branches::{BranchId, Seen},
     derive::DeriveRequest,
     error::Error,
     format::Format,
@@ -69,7 +69,7 @@ pub enum Answer {
     Pong,
     Status(serde_json::Value),
     /// With the cluster's format.
-    Lease(Box<(Lease, RosterUpdate, Format)>),
+    Lease(Box<(Lease, RosterUpdate, Format, Option<BranchId>)>),
     /// End to end.
     Keys(Vec<u8>),
     /// With where each request's key lies.

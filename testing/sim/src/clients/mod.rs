@@ -310,7 +310,7 @@ impl World {
         };
         tracing::debug!("operation {number} at {name}: {}", served.describe());
         if let (Kind::Lease(nonce), Served::Lease(leased)) = (&operation.kind, &served) {
-            let (lease, roster) = &**leased;
+            let (lease, roster, _) = &**leased;
             let terms = lease.verify(nonce, &self.keys.trust.registry, &self.keys.cluster);
             let terms = terms.expect("a node passes on only the lease for its client's nonce");
             assert_eq!(terms.roster, roster.hash(), "the roster is the lease's");

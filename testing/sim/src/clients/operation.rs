@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kedge_core::{
-    branches::Seen,
+    branches::{BranchId, Seen},
     error::Error,
     ids::Nonce,
     lease::{Lease, Roster},
@@ -54,7 +54,7 @@ pub(crate) enum Kind {
 
 #[derive(Clone)]
 pub(crate) enum Served {
-    Lease(Box<(Lease, Arc<Roster>)>),
+    Lease(Box<(Lease, Arc<Roster>, Option<BranchId>)>),
     Key(Vec<u8>),
     Value(Option<(u64, Bytes)>),
     Page(Page),

@@ -189,6 +189,7 @@ impl World {
                     .map_or(Format::OLDEST, |view| view.format),
                 lease: leased.0.clone(),
                 roster: RosterUpdate::Whole((*leased.1).clone()),
+                branch: leased.2,
             },
             Ok(Served::Key(key)) => Reply::Keys(key),
             Ok(Served::Value(Some((version, value)))) => Reply::Secret {

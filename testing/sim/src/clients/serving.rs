@@ -207,7 +207,7 @@ async fn translate(client: &Client, answer: Answer, call: Call) -> Result<Served
     Ok(match answer {
         Answer::Lease(leased) => {
             let roster = leased.1.apply(&Default::default());
-            Served::Lease(Box::new((leased.0, roster.into())))
+            Served::Lease(Box::new((leased.0, roster.into(), leased.3)))
         }
         Answer::Keys(key) => Served::Key(key),
         Answer::Secret { version, value } => Served::Value(Some((version, value))),

@@ -3,7 +3,7 @@
 //! A loss is worked out from anchored blocks alone. The rest of a chain may have been replaced by a
 //! later term, which then gave the same versions to other writes.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use kedge_core::{
     branches::{Branches, Cause, Kept, Mark, are_near},
@@ -164,23 +164,9 @@ impl<'a> Evidence<'a> {
         };
         let held = (onsets.chain(blocks))
             .filter(|(epoch, fact)| view.branches.end_of(*epoch).is_none() && is_held(fact));
-        let mut all = Vec::from_iter(
-            held.filter_map(|(epoch, fact)| (fact.version).map(|version| Kept { epoch, version })),
-        );
-        // An empty list would pass for one of format 4.
-        all.push(Kept {
-            epoch: view.epoch,
-            version: 0,
-        });
-        all.sort_by_key(|it| Reverse(it.epoch));
-        all.dedup_by(|earlier, last| {
-            let is_same = are_near(earlier.epoch, last.epoch);
-            if is_same {
-                last.version = last.version.max(earlier.version);
-            }
-            is_same
-        });
-        all
+        let held =
+            held.filter_map(|(epoch, fact)| (fact.version).map(|version| Kept { epoch, version }));
+        Kept::by_branch(view.branches.since_epoch()..=view.epoch, held)
     }
 
     pub fn judge(&self, chains: &Chains, chain: Chain) -> Verdict {
