@@ -1,8 +1,9 @@
 //! A backup's place in its cluster's history.
 
 use kedge_core::{
-    branches::{Branch, Mark, are_near},
+    branches::{Branch, Extent, Mark},
     custody::Origin,
+    format::Format,
     ids::ClusterId,
     log::Header,
     view::View,
@@ -34,6 +35,7 @@ impl BackupMark {
         let epoch = header.floor.max(view.policy_epoch);
         Self(Mark {
             epoch,
+            branch: view.branch_of(epoch).filter(|_| view.format >= Format::V8),
             ..Mark::of_block(header)
         })
     }
@@ -42,8 +44,12 @@ impl BackupMark {
 impl Label {
     /// For a cluster that is restored from it.
     pub fn origin(&self) -> Option<Origin> {
-        let (cluster, epoch) = (self.cluster, self.mark?.0.epoch);
-        Some(Origin { cluster, epoch })
+        let BackupMark(mark) = self.mark?;
+        Some(Origin {
+            cluster: self.cluster,
+            epoch: mark.epoch,
+            branch: mark.branch,
+        })
     }
 
     /// Of the registry of `cluster`, which has this view and has anchored blocks up to `height`.
@@ -56,13 +62,24 @@ impl Label {
         let since = &branches[branches.partition_point(|it| it.epoch <= mark.epoch)..];
         // A registry that has lost all its disks counts from the start again, on no new branch.
         let has_block = !since.is_empty() || height >= mark.head.height;
+        let is_foreign = mark
+            .branch
+            .is_some_and(|it| it != view.branches.id_at(mark.epoch));
         // † A cold start leaps past the backup's epoch, from however old a disk.
-        if cluster == self.cluster && has_block && view.has_been_through(mark.epoch) {
+        if cluster == self.cluster && has_block && !is_foreign && view.has_been_through(mark.epoch)
+        {
             return Kinship::Later(since);
         }
         let is_no_older = |it: &Origin| {
+            let origin = Extent {
+                epoch: it.epoch,
+                height: 0,
+                branch: it.branch,
+            };
             // † A cluster from an earlier backup lacks what was given since, which nobody has ended.
-            it.cluster == self.cluster && are_near(it.epoch, mark.epoch) && it.epoch >= mark.epoch
+            it.cluster == self.cluster
+                && origin.is_on_branch_of(&Extent::of(&mark))
+                && it.epoch >= mark.epoch
         };
         match view.policy.custody.origins.iter().any(is_no_older) {
             true => Kinship::Restored,

@@ -305,6 +305,10 @@ mod kinship {
 
     /// Its block is older than its last order.
     fn backup(policy_epoch: u64) -> Label {
+        backup_of(view(policy_epoch), policy_epoch)
+    }
+
+    fn backup_of(view: View, policy_epoch: u64) -> Label {
         let header = Header {
             height: 5,
             floor: policy_epoch - 2,
@@ -312,7 +316,7 @@ mod kinship {
         };
         let view = View {
             policy_epoch,
-            ..view(policy_epoch)
+            ..view
         };
         Label {
             mark: Some(BackupMark::of(&header, &view)),
@@ -358,20 +362,30 @@ mod kinship {
             [19, 20].map(|it| branches(&started_cold_after(it), 9)),
             [None, Some(1)]
         );
+        let overlapped = self::backup(LEAP + 2).kinship(backup.cluster, &started_cold_after(19), 9)
+            == Kinship::Unproven;
+        assert!(
+            overlapped,
+            "a cold start has landed among the backup's epochs"
+        );
         let another = ClusterId([7; 32]);
         assert_eq!(backup.kinship(another, &view(21), 9), Kinship::Unproven);
     }
 
     #[test]
     fn a_restored_cluster_follows_no_backup_that_is_newer_than_its_own() {
-        let follows = |origin: u64, epoch| {
+        let follows = |origin: Label, epoch| {
             let mut view = view(LEAP);
             let custody = Arc::make_mut(&mut view.policy).custody.edit();
-            custody.origins.extend(backup(origin).origin());
+            custody.origins.extend(origin.origin());
             backup(epoch).kinship(ClusterId([7; 32]), &view, 9) == Kinship::Restored
         };
-        assert_eq!([19, 20, 21].map(|it| follows(20, it)), [true, true, false]);
+        assert_eq!(
+            [19, 20, 21].map(|it| follows(backup(20), it)),
+            [true, true, false]
+        );
+        assert!(follows(backup(LEAP), 20));
         // That may have started cold from before the backup.
-        assert!(!follows(LEAP, 20));
+        assert!(!follows(backup_of(started_cold_after(19), LEAP + 2), 20));
     }
 }

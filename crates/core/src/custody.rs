@@ -10,11 +10,12 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    branches::BranchId,
     clock::spell_time,
     crypto::Statement,
     guard::Guard,
     ids::{AppName, ClusterId, Hash, Nonce, PublicKey},
-    policy::{ClientId, Policy, RoleName, Standing},
+    policy::{Anchors, ClientId, Policy, RoleName, Standing},
     roots::{RootChange, Roots},
     trust::{AdminSet, Endorsed, NotEndorsed, TrustRoot},
     witnesses::Witnesses,
@@ -71,6 +72,19 @@ pub struct Custody {
     /// Those of [`Self::upheld`] whose duties had limits.
     #[serde(with = "crate::format::since_8")]
     pub upheld_visitors: BTreeSet<(PublicKey, AppName)>,
+    /// The CAs that a restore has revoked as a precaution.
+    #[serde(with = "crate::format::since_8")]
+    pub barred: BTreeMap<Hash, Barred>,
+    /// The keys that a CA's listing of this date had too, and that a restore's backup lacked.
+    #[serde(with = "crate::format::since_8")]
+    pub keys_left_out: BTreeMap<Hash, (u64, Anchors)>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Barred {
+    pub word: Standing,
+    /// If so, its revoked listing is the later cluster's.
+    pub is_for_mappings: bool,
 }
 
 /// The policy that a restore began with.
@@ -78,6 +92,7 @@ pub struct Custody {
 pub struct Origin {
     pub cluster: ClusterId,
     pub epoch: u64,
+    pub branch: Option<BranchId>,
 }
 
 /// How long a certificate can outlast its certifier: the default lifetime, so that the usual ones run their course.
@@ -258,6 +273,8 @@ impl Custody {
             renewals_ended,
             origins,
             dismissed_ms,
+            barred,
+            keys_left_out,
             // These are of the old admins and servers.
             escrow: _,
             last_backup: _,
@@ -275,6 +292,8 @@ impl Custody {
         self.graces.clone_from(graces);
         self.origins.clone_from(origins);
         self.dismissed_ms.clone_from(dismissed_ms);
+        self.barred.clone_from(barred);
+        self.keys_left_out.clone_from(keys_left_out);
         (self.renewal_mark, self.renewals) = (*renewal_mark, *renewals);
         self.renewals_ended = *renewals_ended;
         for (key, duties) in delegates {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     branches::Branches,
     error::{Code, Error},
-    format::{Format, since_5},
+    format::{Format, since_5, since_8},
     ids::{AppId, AppName, Hash},
     log::{ERA_SHIFT, Key, Record},
 };
@@ -37,6 +37,9 @@ pub struct Generations {
     pub offset: u32,
     #[serde(with = "since_5")]
     pub leaps: Leaps,
+    /// When each was last retired or restored, in cluster time.
+    #[serde(with = "since_8")]
+    pub ruled_ms: BTreeMap<AppName, BTreeMap<u32, u64>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +66,8 @@ pub enum GenerationChange {
     Retire(AppName, u32, bool),
     /// From format 5, with the era.
     Leap(Leaps, u32),
+    /// From format 8, with each [`Self::Retire`].
+    Date(AppName, u32, u64),
 }
 
 impl Rotation {
@@ -189,6 +194,11 @@ impl Generations {
         Ok(number)
     }
 
+    /// `None` if that was before format 8, or never.
+    pub fn last_ruled_ms(&self, app: &AppName, number: u32) -> Option<u64> {
+        self.ruled_ms.get(app)?.get(&number).copied()
+    }
+
     pub fn apply(&mut self, change: GenerationChange) {
         match change {
             GenerationChange::Order(rotation) => self.ordered = Some(rotation),
@@ -204,6 +214,11 @@ impl Generations {
                 retired.extend(is_retired.then_some(number));
                 self.retired
                     .extend((!retired.is_empty()).then_some((app, retired)));
+            }
+            GenerationChange::Date(app, number, time_ms) => {
+                let dates = self.ruled_ms.entry(app).or_default();
+                let last = dates.entry(number).or_default();
+                *last = time_ms.max(last.saturating_add(1));
             }
         }
     }

@@ -6,7 +6,10 @@
 mod apps;
 mod certifiers;
 mod mappings;
+mod precautions;
 mod renewals;
+#[cfg(test)]
+mod twice;
 
 use std::sync::Arc;
 
@@ -14,6 +17,7 @@ use super::{
     Expiry, Fate, Moment, Named, Policy, PolicyChange, Quota, Scope, Standing, Subject,
     pattern::covers,
 };
+use crate::ids::Hash;
 
 /// Of the other policy, against the backup's.
 #[derive(Clone, Copy, PartialEq)]
@@ -36,6 +40,8 @@ impl Policy {
     }
 
     fn narrow_as(&mut self, other: &Self, age: Age, at: Moment) -> Vec<String> {
+        let (other, remapped) = &other.without_precautions(self, age);
+        let has_later_listing = |hash: &Hash| age == Age::Later || remapped.contains(hash);
         // With no `..`, so that a new kind of right is not forgotten here.
         let Self {
             apps,
@@ -69,16 +75,16 @@ impl Policy {
             }
         }
         // † These end by leaving no trace, so an older policy would seem to have ended all that is newer.
+        taken.extend(self.narrow_mappings_as(other, has_later_listing, at));
         if age == Age::Later {
-            taken.extend(self.narrow_mappings_as(other, at));
             taken.extend(self.narrow_apps_as(other));
             taken.extend(self.narrow_vault_port_as(other));
         }
         taken.extend(self.bar_newer_cas(other, at));
-        taken.extend(self.retire_as(other));
+        taken.extend(self.retire_as(other, age, at));
         taken.extend(self.revoke_as(other, age, at));
         taken.extend(self.revoke_clients_as(other, age, at));
-        self.update_revoked_cas(other, age);
+        self.update_revoked_cas(other, has_later_listing);
         taken.extend(self.custody.edit().dismiss_as(custody, age));
         taken
     }
@@ -105,12 +111,26 @@ impl Policy {
         let subjects = (apps.map(|it| Subject::App(it.0.clone())))
             .chain(cas.map(|it| Subject::ClientCa(*it)))
             .chain(port)
-            .filter(is_news)
-            .chain(keyless.map(|it| Subject::ClientCa(*it.0)));
+            .filter(is_news);
+        let (subjects, keyless) = (
+            Vec::from_iter(subjects),
+            Vec::from_iter(keyless.map(|it| *it.0)),
+        );
+        // A backup from between two revocations may have restored it.
+        let repeated = other.standings.iter().filter(|(subject, theirs)| {
+            theirs.revoked && self.is_revoked(subject) && **theirs > self.standings[subject]
+        });
+        for (subject, theirs) in Vec::from_iter(repeated) {
+            self.apply(PolicyChange::Standing(subject.clone(), *theirs));
+        }
         let (mut taken, revoked) = (Vec::new(), true);
-        for subject in Vec::from_iter(subjects) {
+        for subject in subjects {
             taken.push(subject.to_string());
             self.apply(PolicyChange::Standing(subject, Standing { at, revoked }));
+        }
+        for hash in keyless {
+            taken.push(Subject::ClientCa(hash).to_string());
+            self.bar(hash, at, false);
         }
         taken
     }
@@ -136,17 +156,17 @@ impl Policy {
     }
 
     /// Or `ca restore` would bring back the keys and mappings that were withdrawn.
-    fn update_revoked_cas(&mut self, other: &Self, age: Age) {
+    fn update_revoked_cas(&mut self, other: &Self, is_later: impl Fn(&Hash) -> bool) {
         for (hash, own) in &mut self.revoked_cas {
             let Some(theirs) = other.client_cas.get(hash).or(other.revoked_cas.get(hash)) else {
                 continue;
             };
             let own = Arc::make_mut(own);
-            if age == Age::Later {
+            if is_later(hash) {
                 (own.named, own.uris) = (theirs.named.clone(), theirs.uris.clone());
             } else if let Some((own, theirs)) = own.named.as_mut().zip(theirs.named.as_ref())
                 // † Nor must it bring back those that the backup has withdrawn.
-                && theirs.has_newer_keys(own, age)
+                && theirs.has_newer_keys(own, Age::Unknown)
             {
                 (own.anchors, own.as_of_ms) = (theirs.anchors.clone(), theirs.as_of_ms);
                 own.add_history_of(theirs);
@@ -207,10 +227,13 @@ impl Policy {
                 let subject = Subject::ClientCa(*hash);
                 taken.push(format!("{subject}, which is newer than the backup"));
                 self.client_cas.insert(*hash, ca.clone());
-                self.apply(PolicyChange::Standing(
-                    subject,
-                    Standing { at, revoked: true },
-                ));
+                match later.revoked_cas.contains_key(hash) {
+                    true => self.apply(PolicyChange::Standing(
+                        subject,
+                        Standing { at, revoked: true },
+                    )),
+                    false => self.bar(*hash, at, false),
+                }
             }
         }
         taken
@@ -219,11 +242,15 @@ impl Policy {
     /// Drops withdrawn keys and keepers.
     fn narrow_cas_as(&mut self, other: &Self, age: Age) -> Vec<String> {
         let mut taken = Vec::new();
-        for (hash, own) in &mut self.client_cas {
-            if let Some(theirs) = other.client_cas.get(hash).and_then(|it| it.named.as_ref())
+        for (hash, theirs) in &other.client_cas {
+            if let Some((own, theirs)) = self.client_cas.get_mut(hash).zip(theirs.named.as_ref())
                 && let Some(own) = &mut Arc::make_mut(own).named
             {
+                let has_newer_keys = theirs.has_newer_keys(own, age);
                 taken.extend(own.narrow_as(theirs, age));
+                if has_newer_keys {
+                    self.note_keys_left_out(*hash, theirs);
+                }
             }
         }
         taken
@@ -295,7 +322,7 @@ fn it_takes_newer_revoked_cas_and_ended_certificates_but_no_destruction() {
     use crate::{
         custody::CustodyChange,
         format::Format,
-        ids::{AppName, Hash, PublicKey},
+        ids::{AppName, PublicKey},
         trust::TrustRoot,
     };
 
@@ -339,7 +366,7 @@ mod tests {
     use crate::{
         custody::CustodyChange,
         format::Format,
-        ids::{AppName, Hash, PublicKey},
+        ids::{AppName, PublicKey},
         policy::{ClientCa, ClientId, UriScheme},
         roots::{Root, RootChange},
         trust::TrustRoot,

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use super::Age;
 use crate::{
     generations::GenerationChange,
-    policy::{App, Grant, Policy, Right, Role},
+    policy::{App, Grant, Moment, Policy, Right, Role},
 };
 
 impl Policy {
@@ -24,15 +25,27 @@ impl Policy {
     }
 
     /// The backup's generations are the only ones that the new cluster has.
-    pub(super) fn retire_as(&mut self, later: &Self) -> Vec<String> {
+    pub(super) fn retire_as(&mut self, later: &Self, age: Age, at: Moment) -> Vec<String> {
         let mut taken = Vec::new();
         for (app, numbers) in &later.generations.retired {
             for &number in numbers {
+                let own = self.generations.last_ruled_ms(app, number);
+                let theirs = later.generations.last_ruled_ms(app, number);
+                let theirs = theirs.or((age == Age::Later).then_some(u64::from(at.0) * 1000));
+                // The backup may have restored it since.
+                let is_outdated = age == Age::Unknown && own.is_some() && theirs <= own;
+                if is_outdated || !self.generations.knows(number) {
+                    continue;
+                }
                 // † It was retired because someone may know it.
-                if self.generations.knows(number) && self.generations.resolve(app, number).is_ok() {
+                if self.generations.resolve(app, number).is_ok() {
                     taken.push(format!("in app {app}, generation {number}"));
                     let retire = GenerationChange::Retire(app.clone(), number, true);
                     self.generations.edit().apply(retire);
+                }
+                if let Some(time_ms) = theirs.filter(|_| theirs > own) {
+                    let date = GenerationChange::Date(app.clone(), number, time_ms);
+                    self.generations.edit().apply(date);
                 }
             }
         }

@@ -6,17 +6,24 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use crate::{
     ids::{AppName, Hash},
-    policy::{
-        ClientCa, Mappings, Moment, Policy, PolicyChange, Standing, Subject, UriMapping, UriScheme,
-    },
+    policy::{ClientCa, Mappings, Moment, Policy, Subject, UriMapping, UriScheme},
 };
 
 impl Policy {
     /// Revokes a CA of whose mappings nothing is left, or whose clients another CA would take instead.
-    pub(super) fn narrow_mappings_as(&mut self, later: &Self, at: Moment) -> Vec<String> {
+    pub(super) fn narrow_mappings_as(
+        &mut self,
+        later: &Self,
+        is_later: impl Fn(&Hash) -> bool,
+        at: Moment,
+    ) -> Vec<String> {
         let (mut taken, mut barred) = (Vec::new(), Vec::new());
         for (hash, own) in &mut self.client_cas {
-            let Some(theirs) = later.client_cas.get(hash).filter(|it| it.uris != own.uris) else {
+            let Some(theirs) = later
+                .client_cas
+                .get(hash)
+                .filter(|it| is_later(hash) && it.uris != own.uris)
+            else {
                 continue;
             };
             let kept = common(own.uris.mappings(), theirs.uris.mappings());
@@ -28,7 +35,8 @@ impl Policy {
             }
         }
         let displaced = (later.client_cas.iter()).filter(|(hash, ca)| {
-            !barred.contains(hash)
+            is_later(hash)
+                && !barred.contains(hash)
                 && !self.revoked_cas.contains_key(hash)
                 && self.would_pass_over(hash, ca)
         });
@@ -39,10 +47,7 @@ impl Policy {
             self.client_cas
                 .entry(hash)
                 .or_insert_with(|| later.client_cas[&hash].clone());
-            self.apply(PolicyChange::Standing(
-                subject,
-                Standing { at, revoked: true },
-            ));
+            self.bar(hash, at, true);
         }
         taken
     }
@@ -136,7 +141,7 @@ mod tests {
     use crate::{
         format::Format,
         policy::{
-            Access,
+            Access, PolicyChange,
             mappings::tests::list,
             pattern::{matches, overlap},
         },

@@ -1,6 +1,7 @@
 //! Orders that make and retire generations of the master secret.
 
 use kedge_core::{
+    format::Format,
     generations::{GenerationChange, PER_ERA, Rotation},
     ids::AppName,
     policy::PolicyChange,
@@ -46,6 +47,12 @@ impl Planner<'_> {
             format!("there is no generation {number}: see `kedge secret list`"),
         )?;
         let change = GenerationChange::Retire(app.clone(), number, is_retired);
-        Ok(vec![Step::Set(PolicyChange::Generations(change))])
+        let date = GenerationChange::Date(app.clone(), number, self.state.time_ms);
+        let changes = [change]
+            .into_iter()
+            .chain((self.view.format >= Format::V8).then_some(date));
+        Ok(Vec::from_iter(
+            changes.map(|it| Step::Set(PolicyChange::Generations(it))),
+        ))
     }
 }

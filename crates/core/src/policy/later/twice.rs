@@ -1,0 +1,159 @@
+//! An older backup is restored, and then a newer one with the first restore's policy.
+
+use crate::{
+    format::Format,
+    generations::GenerationChange,
+    ids::{AppName, Hash},
+    policy::{
+        ClientCa, ClientId, Moment, Named, Policy, PolicyChange, Quota, Standing, Subject,
+        UriMapping,
+    },
+    trust::TrustRoot,
+};
+
+#[derive(Debug, Clone, Copy)]
+enum Order {
+    /// Its keys, and the only trust domain that it maps.
+    List(&'static [u8], &'static str),
+    Revoke(bool),
+    Retire(bool),
+}
+
+use Order::*;
+
+const ORDERS: [Order; 10] = [
+    List(&[1], "a"),
+    List(&[2], "a"),
+    List(&[1, 2], "a"),
+    List(&[1, 3], "a"),
+    List(&[1, 2, 3], "a"),
+    List(&[1], "b"),
+    Revoke(true),
+    Revoke(false),
+    Retire(true),
+    Retire(false),
+];
+
+fn pay() -> AppName {
+    "pay".parse().unwrap()
+}
+
+fn listing(keys: &[u8], domain: &str, as_of_ms: u64) -> ClientCa {
+    let named = Named {
+        name: "corp".parse().unwrap(),
+        anchors: keys
+            .iter()
+            .map(|&it| (ClientId([it; 8]), vec![it]))
+            .collect(),
+        as_of_ms,
+        keeper: None,
+        tokens: None,
+        twins: Default::default(),
+        presumed_twins: Default::default(),
+        is_separate: false,
+        bond: None,
+    };
+    let mapping = UriMapping {
+        is_choice: false,
+        pattern: format!("spiffe://{domain}/*"),
+        app: Some(pay()),
+        may_write: true,
+        role: None,
+    };
+    ClientCa::named(named, vec![mapping])
+}
+
+fn corp() -> Hash {
+    Hash::of_bytes(&listing(&[], "a", 0).der)
+}
+
+/// As the registry carries it out.
+fn after(policy: &Policy, order: Order, day: u64) -> Policy {
+    let (mut policy, time_ms) = (policy.clone(), day * 86_400_000);
+    let word = |revoked| {
+        let at = Moment::of(time_ms);
+        PolicyChange::Standing(Subject::ClientCa(corp()), Standing { at, revoked })
+    };
+    let changes = match order {
+        List(keys, domain) => {
+            let is_revoked = policy.revoked_cas.contains_key(&corp());
+            let ca = PolicyChange::AddClientCa(listing(keys, domain, time_ms));
+            (is_revoked.then(|| word(false)).into_iter().chain([ca])).collect()
+        }
+        Revoke(revoked) => vec![word(revoked)],
+        Retire(is_retired) => [
+            GenerationChange::Retire(pay(), 0, is_retired),
+            GenerationChange::Date(pay(), 0, time_ms),
+        ]
+        .map(PolicyChange::Generations)
+        .into(),
+    };
+    changes.into_iter().for_each(|it| policy.apply(it));
+    policy
+}
+
+fn first() -> Policy {
+    let mut policy = Policy::first(&TrustRoot::empty(Format::NEWEST));
+    policy.apply(PolicyChange::App(pay(), Quota::default()));
+    after(&policy, ORDERS[0], 0)
+}
+
+/// The CA's keys and mappings, unless it is revoked, and whether the generation is in use.
+fn rights(policy: &Policy) -> (Option<(Vec<u8>, String)>, bool) {
+    let ca = policy.client_cas.get(&corp()).map(|ca| {
+        let keys = ca.named.iter().flat_map(|it| it.anchors.keys());
+        (keys.map(|it| it.0[0]).collect(), ca.uris.to_string())
+    });
+    (ca, policy.generations.resolve(&pay(), 0).is_ok())
+}
+
+fn restored(backup: &Policy, last: &Policy) -> Policy {
+    let mut policy = backup.clone();
+    policy.cut_off_as(last, Moment::of(4 * 86_400_000));
+    policy
+}
+
+fn restored_again(backup: &Policy, first_restore: &Policy) -> Policy {
+    let mut policy = backup.clone();
+    policy.take_endings_of(first_restore, Moment::of(6 * 86_400_000));
+    policy
+}
+
+#[test]
+fn a_second_restore_ends_nothing_that_the_old_cluster_had_to_its_end() {
+    let pairs = || ORDERS.iter().flat_map(|a| ORDERS.map(|b| [*a, b]));
+    for [a, b] in pairs() {
+        let monday = after(&first(), a, 1);
+        let tuesday = after(&monday, b, 2);
+        let unasked = restored_again(&tuesday, &monday);
+        assert_eq!(rights(&unasked), rights(&tuesday), "{a:?} {b:?}");
+        for c in ORDERS {
+            let last = after(&tuesday, c, 3);
+            let (direct, retired) = rights(&restored(&tuesday, &last));
+            let twice = rights(&restored_again(&tuesday, &restored(&monday, &last)));
+            assert_eq!(twice.1, retired, "{a:?} {b:?} {c:?}");
+            // The first restore can't pass on what became of mappings that its own backup lacked.
+            let [first, own, last] =
+                [&monday, &tuesday, &last].map(|it| rights(it).0.map(|it| it.1));
+            let is_remapped = last.is_some() && own != last && own != first;
+            assert!(
+                twice.0 == direct || is_remapped,
+                "{a:?} {b:?} {c:?}: {twice:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_second_restore_takes_what_the_first_ones_admins_have_ended_since() {
+    for (on_tuesday, since, left) in [
+        (List(&[2], "a"), Revoke(true), None),
+        (List(&[1], "b"), Revoke(true), None),
+        (List(&[1, 2], "a"), List(&[1], "a"), Some(vec![1])),
+    ] {
+        let tuesday = after(&first(), on_tuesday, 2);
+        let ruled = after(&restored(&first(), &tuesday), since, 5);
+        let keys = rights(&restored_again(&tuesday, &ruled)).0.map(|it| it.0);
+        assert_eq!(keys, left, "{on_tuesday:?} {since:?}");
+    }
+}
