@@ -56,3 +56,55 @@ impl Planner<'_> {
         ))
     }
 }
+
+#[test]
+fn a_retirement_and_its_undoing_are_dated() {
+    use kedge_core::{generations::Generation, trust::TrustRoot, view::View};
+
+    use super::signed::SignedOrder;
+    use crate::{
+        admin::{Action, Order},
+        state::State,
+    };
+
+    for (format, dates) in [(Format::V7, [None, None]), (Format::V8, [Some(1), Some(2)])] {
+        let (mut view, pay): (_, AppName) = (
+            View::first(&TrustRoot::empty(format)),
+            "pay".parse().unwrap(),
+        );
+        let (hash, since_ms, version) = (Default::default(), 0, 0);
+        let second = GenerationChange::Anchor(
+            1,
+            Generation {
+                hash,
+                since_ms,
+                version,
+            },
+        );
+        let policy = view.edit_policy();
+        policy.admins.keys.push(Default::default());
+        policy.apply(PolicyChange::App(pay.clone(), Default::default()));
+        policy.apply(PolicyChange::Generations(second));
+        let mut state = State::with_view(view.into());
+        let after = [true, false].map(|is_retired| {
+            let order = Order {
+                nonce: Default::default(),
+                era: 0,
+                after: state.action_count(),
+                action: Action::Retire(pay.clone(), 0, is_retired),
+                basis: None,
+            };
+            for step in state
+                .plan(&SignedOrder::supposed(order, &state.view), false)
+                .steps
+            {
+                let Step::Set(change) = step else {
+                    panic!("it only sets the policy");
+                };
+                state.set(change);
+            }
+            state.view.policy.generations.last_ruled_ms(&pay, 0)
+        });
+        assert_eq!(after, dates);
+    }
+}

@@ -1,0 +1,29 @@
+# A restore's precaution passed for an ending
+
+**Found by** a model tester of restores, in the fix for [a restore that trusted any registry](a-restore-trusted-any-registry.md).
+
+**How it showed.** Monday's backup was restored by mistake, and then Tuesday's with that cluster's profile. Tuesday's clients were refused, although nobody had ended anything.
+
+**Cause.** The first restore wrote what it did for want of Tuesday's rights as if admins had just ordered it.
+
+| It had | The second took that for |
+|---|---|
+| Revoked a CA of whose keys or mappings nothing was left | A later revocation |
+| Given the keys that both lists had the later list's date | A later list, without Tuesday's new root |
+| Kept Monday's retirement of a generation, which had no date | An ending that Tuesday had not outdated |
+
+**Fix.** A restore notes which CAs it has barred, and which keys it has left out. The next one first undoes both, and then weighs the old cluster's listing against its own backup. Any later order on that CA ends the note. Retirements and their undoing have dates.
+
+A test of all 1,000 histories of three orders compares the two restores with a direct one. It found a hole in the other direction: if Monday had the CA revoked, a key that was withdrawn after Tuesday came back. That is mended, and so is a revocation that was undone and repeated.
+
+| Not taken | Because |
+|---|---|
+| Giving a precaution the backup's date | Tuesday would outdate it, and a key that was withdrawn on Wednesday would come back |
+| Not raising the keys' date | The same, and a keeper's held copy could bring those keys back |
+| Keeping the old cluster's whole policy in the new one | It would double the view for good |
+
+**What is left.** The first restore can't pass on the end of a mapping that its own backup lacked. The second says that it can't know all.
+
+**Cost.** Three fields and one change of format 8. A retirement from before the raise has no date, and is always taken.
+
+**Tests.** `policy::later::twice`, and `a_retirement_and_its_undoing_are_dated`.
