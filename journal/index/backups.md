@@ -14,6 +14,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A second restore cut off a certifier in good standing](../bugs/a-second-restore-cut-off-a-certifier.md) | 0.8.0 | current |
 | [A restore took any registry for a later state of its backup](../bugs/a-restore-trusted-any-registry.md) | 0.8.0 | current |
 | [A restore missed a key's second dismissal](../bugs/a-restore-missed-a-second-dismissal.md) | 0.8.0 | current |
+| [A restore's precaution passed for an ending](../bugs/a-precaution-passed-for-an-ending.md) | 0.8.0 | current |
 | [An import replaced a twin that was made here](../bugs/an-import-replaced-a-twin.md) | 0.7.0 | current |
 | [A restore gave back rights that had ended](../bugs/a-restore-gave-back-ended-rights.md) | 0.7.0 | current |
 | [A restore asked only one note, and what no restore can know](../bugs/a-restore-asked-only-one-note.md) | 0.7.0 | current |

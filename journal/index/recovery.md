@@ -55,6 +55,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A lost order said "Done"](../bugs/a-lost-order-said-done.md) | 0.8.0 | current |
 | [A loss was shown as everything](../bugs/a-loss-was-shown-as-everything.md) | 0.8.0 | current |
 | [A loss that nobody agreed to](../bugs/a-loss-that-nobody-agreed-to.md) | 0.8.0 | current |
+| [A long branch passed for another](../bugs/a-long-branch-passed-for-another.md) | 0.8.0 | current |
 | [A late mount ended the roll call](../bugs/a-late-mount-ended-the-roll-call.md) | 0.8.0 | current |
 | [A lapsed order kept its command waiting](../bugs/a-lapsed-order-kept-its-command-waiting.md) | 0.8.0 | current |
 | [A lapsed loss ignored the notes](../bugs/a-lapsed-loss-ignored-the-notes.md) | 0.8.0 | current |

@@ -1,11 +1,9 @@
-"""After an accepted loss, running clients stay refused if the lost history had over 2^19 epochs.
+"""After an accepted loss, running clients are let on even if the lost history had over 2^19 epochs.
 
 docs/internals/rollbacks.md, "What a client does": after a founding a client is let on if that "knew of the client's branch, from the registry
 or from a node". Here the replicas and two of three key nodes come back from snapshots of that very branch. There are no witnesses.
 
-Leases name no branch. Two epochs pass for one branch only if they are under 2^19 apart, which was safe while only admins and
-joins made epochs. `revoke-self` now makes up to four a second, which is that many in 36 hours. So once snapshots of that age are
-put back, `recover --accept-loss` no longer lets the running agents and library clients on. Each must be restarted.
+Without its id, a branch is known only by epochs that are under 2^19 apart. `revoke-self` can make that many in 36 hours.
 
 To take minutes and not days, this makes the epochs by orders, with the project's own example. Build that first:
 
