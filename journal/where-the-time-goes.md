@@ -126,3 +126,10 @@ But the machines that lost under a quarter of a core still had 42,000 and 315,00
 So what the load did not send late is still 220,000 and 310,000 requests, 150 to 200 times the budget. Starved key nodes and Kedge's own share of that can't be told apart here. That takes machines with cores of their own.
 
 The machines were held for 29 minutes, or 310 core-hours. About 85 of those were wasted: I packed the machines' raw records by mistake, and the cluster stood idle for eight minutes.
+
+## The questions for 0.8.0
+1. With the load's own stalls set apart, what share is on time at 250,000 clients, in 0.7.0 and in the mended build, on the same machines?
+2. Witnesses have never run on separate machines. With them, how long do writes pause when a second region restarts while the first is down, with 5 million secrets on each disk?
+3. What does `lease-derives off` for every app cost in the main job?
+
+One machine carries a twentieth of that fleet. The scripts are first proved at a fifth of the size, which also shows whether this round's fixes have made a crowd's service worse.
