@@ -41,7 +41,7 @@ enum Command {
     Play {
         #[command(flatten)]
         workload: WorkloadArgs,
-        /// One part a line: `check|load|abuse|authority|registry|node REGION HOST:PORT`.
+        /// One part a line: `check|load|abuse|authority|registry|witness|node REGION HOST:PORT`.
         #[arg(long, value_name = "FILE")]
         hosts: PathBuf,
         /// This machine, as that list spells it [default: its host name].

@@ -140,9 +140,6 @@ impl Checker {
         let p99 = |class: Class| classes[class as usize].quantile_of_all_ms(0.99);
         let avoidable = waits.late.iter().filter(|late| late.is_avoidable(timeline));
         let avoidable_late = avoidable.count() as u64;
-        let (late, untouched) = (all.requests - all.on_time, all.requests - waits.held_up);
-        let lagged = waits.late.iter().filter(|it| it.had_lagging_load);
-        let late_with_lagging_load = lagged.count() as u64;
         let faults = late::by_fault(timeline, &waits);
         let p99s = faults.iter().flat_map(|fault| &fault.p99_ms);
         let values = [
@@ -206,11 +203,10 @@ impl Checker {
                 .iter()
                 .map(|(&(kind, class), tally)| (kind, ClassSummary::new(class.name(), tally)))
                 .collect(),
-            late_with_lagging_load,
-            requests_with_lagging_load: waits.held_up,
-            on_time_share_without_lagging_load: (untouched > 0)
-                .then(|| 1.0 - (late - late_with_lagging_load) as f64 / untouched as f64),
-            late,
+            requests_with_lagging_load: all.with_lagging_load,
+            late_with_lagging_load: all.late_with_lagging_load,
+            on_time_share_without_lagging_load: all.on_time_share_without_lag(),
+            late: all.requests - all.on_time,
             avoidable_late,
             causes: causes::of(timeline, &waits),
             back_on_time_s: causes::back_on_time_s(timeline, &waits),
@@ -246,7 +242,10 @@ fn summarise(
     };
     let span = Span { from, to: Some(to) };
     let writes = waits.writes_in(span).into_iter();
+    let all = waits.total(|second, _| (from..to).contains(&second));
     WindowSummary {
+        on_time_share: all.on_time_share(),
+        on_time_share_without_lagging_load: all.on_time_share_without_lag(),
         writes_by_region: writes
             .map(|(region, tally)| (timeline.region(region), ClassSummary::new("put", &tally)))
             .collect(),

@@ -28,6 +28,12 @@ impl fmt::Display for Report {
         for window in &self.windows {
             let outage = number(window.write_outage_s, 2);
             write!(f, "\n{}: writes paused for {outage} s", window.what)?;
+            write!(
+                f,
+                "\n{}% were on time, and {}% of those that no stall of the load touched",
+                percent(window.on_time_share),
+                percent(window.on_time_share_without_lagging_load)
+            )?;
             write_classes(f, &window.classes)?;
             for (region, row) in &window.writes_by_region {
                 write_row(f, &format!("  put {region}"), row)?;
@@ -65,10 +71,7 @@ impl fmt::Display for Report {
             "The load's own stalls touched {} requests, and {} of the late ones. Of the others, {}% were on time.",
             self.requests_with_lagging_load,
             self.late_with_lagging_load,
-            number(
-                self.on_time_share_without_lagging_load.map(|it| it * 100.0),
-                5
-            )
+            percent(self.on_time_share_without_lagging_load)
         )?;
         if !self.causes.is_empty() {
             writeln!(f, "{:<52}late  with a queue  load lagged", "")?;
@@ -155,6 +158,10 @@ fn write_row(f: &mut fmt::Formatter<'_>, name: &str, row: &ClassSummary) -> fmt:
         write!(f, "{:>10}", number(wait, 1))?;
     }
     writeln!(f)
+}
+
+fn percent(share: Option<f64>) -> String {
+    number(share.map(|it| it * 100.0), 5)
 }
 
 fn number(value: Option<f64>, digits: usize) -> String {

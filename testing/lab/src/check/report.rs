@@ -106,6 +106,8 @@ pub struct ClassSummary {
 #[derive(Clone, Debug, Serialize)]
 pub struct WindowSummary {
     pub what: String,
+    pub on_time_share: Option<f64>,
+    pub on_time_share_without_lagging_load: Option<f64>,
     pub classes: Vec<ClassSummary>,
     pub writes_by_region: Vec<(String, ClassSummary)>,
     pub write_outage_s: Option<f64>,

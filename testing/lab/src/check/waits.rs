@@ -36,6 +36,9 @@ pub struct Tally {
     pub on_time: u64,
     /// Of those not on time, the ones made before their client's first answer.
     pub late_starting: u64,
+    /// Those whose load sent them late, or stalled, for over a fifth of their deadline. And the late ones of those.
+    pub with_lagging_load: u64,
+    pub late_with_lagging_load: u64,
     /// The most by which the load itself sent one late.
     pub worst_lag: Micros,
     /// The waits of answered requests, to three digits.
@@ -52,8 +55,6 @@ pub struct Waits {
     /// The requests, and those on time.
     by_app: BTreeMap<(u32, Class), (u64, u64)>,
     pub late: Vec<Late>,
-    /// The requests that the load held up, whether or not they were late.
-    pub held_up: u64,
     writes: Vec<Write>,
     write_answers: Vec<Micros>,
     /// When each node last answered anything.
@@ -108,7 +109,6 @@ impl Waits {
         // Judged over the time that it was allowed, and not the time that it took, or waiting would excuse a request.
         let stalled = stalls.between(record.due, record.due + deadline);
         let had_lagging_load = stalled.max(record.lag.into()) > deadline / 5;
-        self.held_up += u64::from(had_lagging_load);
         let starting = record.stage == Stage::Starting;
         for tally in [
             self.by_second
@@ -119,6 +119,8 @@ impl Waits {
         ] {
             tally.add(wait, deadline);
             tally.late_starting += u64::from(is_late && starting);
+            tally.with_lagging_load += u64::from(had_lagging_load);
+            tally.late_with_lagging_load += u64::from(is_late && had_lagging_load);
             tally.worst_lag = tally.worst_lag.max(record.lag.into());
         }
         self.count_for((record.app, class), (1, u64::from(!is_late)));
@@ -175,7 +177,6 @@ impl Waits {
             self.count_for(key, counts);
         }
         self.late.append(&mut other.late);
-        self.held_up += other.held_up;
         for (node, at) in other.last_answer {
             let last = self.last_answer.entry(node).or_default();
             *last = at.max(*last);
@@ -273,7 +274,7 @@ impl Waits {
 
     pub fn csv(&self, start: Micros) -> String {
         let mut csv = String::from(
-            "second,class,requests,answered,on_time,p50_ms,p99_ms,max_ms,send_lag_ms,late_starting\n",
+            "second,class,requests,answered,on_time,p50_ms,p99_ms,max_ms,send_lag_ms,late_starting,load_lagged,late_load_lagged\n",
         );
         for ((second, class), tally) in &self.by_second {
             let [p50, p99, max] = [0.5, 0.99, 1.0].map(|q| {
@@ -284,11 +285,13 @@ impl Waits {
             let counts = format!("{},{},{}", tally.requests, tally.answered(), tally.on_time);
             _ = writeln!(
                 csv,
-                "{},{},{counts},{p50},{p99},{max},{},{}",
+                "{},{},{counts},{p50},{p99},{max},{},{},{},{}",
                 *second as i64 - (start / SECOND) as i64,
                 class.name(),
                 tally.worst_lag as f64 / 1000.0,
-                tally.late_starting
+                tally.late_starting,
+                tally.with_lagging_load,
+                tally.late_with_lagging_load
             );
         }
         csv
@@ -309,6 +312,8 @@ impl Tally {
         self.requests += other.requests;
         self.on_time += other.on_time;
         self.late_starting += other.late_starting;
+        self.with_lagging_load += other.with_lagging_load;
+        self.late_with_lagging_load += other.late_with_lagging_load;
         self.worst_lag = self.worst_lag.max(other.worst_lag);
         self.waits
             .add(&other.waits)
@@ -337,6 +342,13 @@ impl Tally {
         self.share(self.on_time)
     }
 
+    /// Among the requests whose load did not lag.
+    pub fn on_time_share_without_lag(&self) -> Option<f64> {
+        let late = self.requests - self.on_time - self.late_with_lagging_load;
+        let requests = self.requests - self.with_lagging_load;
+        (requests > 0).then(|| 1.0 - late as f64 / requests as f64)
+    }
+
     pub fn refused_share(&self) -> Option<f64> {
         self.share(self.requests - self.answered())
     }
@@ -352,6 +364,8 @@ impl Default for Tally {
             requests: 0,
             on_time: 0,
             late_starting: 0,
+            with_lagging_load: 0,
+            late_with_lagging_load: 0,
             worst_lag: 0,
             waits: Histogram::new(3).expect("three digits are supported"),
         }

@@ -78,7 +78,7 @@ fn an_outage_counts_in_full_and_only_its_time_without_a_majority_is_unavoidable(
         (Some(5.05), Some(0.25))
     );
     assert!(
-        plain.waits_csv.contains("\n10,put,10,0,0,,,,0,0\n"),
+        plain.waits_csv.contains("\n10,put,10,0,0,,,,0,0,0,0\n"),
         "{}",
         plain.waits_csv
     );
