@@ -49,7 +49,6 @@ Seeds are dealt anew by most changes, so replay each at its commit.
 | `a_later_backup_with_no_new_version_retires_once`, once on a161e500, at a load of 150 | After a retirement was taken back, `restore --key` did not say that the version stays in use | A stale read, or an import that applied again, would explain it. 457 more runs passed, most on three or four starved cores. The test now shows what was said |
 | Seed 23000605, on 915d7564 | Nodes that an accepted loss gave up objected to it, and stopped the cluster | The admin's clock was 5 minutes fast. That is a known kind, which the oracle did not recognise |
 | Seed 24001858, likewise | The oracle says that a recovery went on unasked, 0.1 s after the replicas had a leader again | Its end was in the log before they were killed. Nobody has checked that, so the oracle is unchanged |
-| Seed 31004313, on a5d66f96 | A sequencer answered a request 8.6 s after the registry's last word of a majority, while it refused new ones | It had just counted a majority's acks itself, which the oracle does not take for news. The oracle is unchanged |
 | Seed 31009054, likewise | An idle second had two questions | A node that served through its peers was at 97% of a copy, at one piece in 0.53 s. It was slow, and not stuck |
 
 ## What the fixes cost a healthy cluster

@@ -27,6 +27,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [An import took the number of a dropped version](../bugs/an-import-took-a-dropped-number.md) | 0.8.0 | current |
 | [A page waited for the disks once for each part](../bugs/a-page-waited-once-for-each-part.md) | 0.8.0 | current |
 | [A large rollback missed a late write, and exited with 0](../bugs/a-large-rollback-missed-a-late-write.md) | 0.8.0 | current |
+| [A held answer left a node that had stopped serving](../bugs/a-held-answer-left-a-node-that-had-stopped.md) | 0.8.0 | current |
 | [Six lives of secrets that differed](../bugs/six-lives-that-differed.md) | 0.7.0 | current |
 | [`max_versions` showed 0 for a secret that kept two](../bugs/max-versions-showed-0.md) | 0.7.0 | current |
 | [Keys that 0.5.0 destroyed left no trace](../bugs/keys-that-0.5.0-destroyed.md) | 0.7.0 | current |

@@ -629,7 +629,9 @@ impl Permit {
             .seeds
             .wait_for(self.awaited.1.load(SeqCst), self.epoch))
         .await?;
-        unmarked.wait_for(self.awaited.0.load(SeqCst)).await
+        unmarked.wait_for(self.awaited.0.load(SeqCst)).await?;
+        // † The node may have stopped serving during that wait.
+        self.gate.standing().reading().map(drop)
     }
 
     /// Whether [`Self::marked`] has nothing to wait for.

@@ -231,6 +231,21 @@ fn a_read_from_before_a_pause_is_refused_although_the_word_of_its_block_is_first
 }
 
 #[test]
+fn a_read_is_refused_if_its_node_has_stopped_serving_by_the_time_of_its_mark() {
+    let (mut script, permit) = after_it_is(Script::carry, put("a"));
+    finish_all_syncs(&mut script);
+    permit.get(&caller(), "a", Which::Current).unwrap();
+    script.handle(Event::Stop { leave: false });
+    script.stamp.stored = script.stamp.head.height;
+    script.tell(ToNode::Notice(script.stamp));
+    assert!(script.refusal().is_some());
+    assert_eq!(
+        poll(pin!(permit.marked()), Waker::noop()),
+        Poll::Ready(Err(Code::Unavailable))
+    );
+}
+
+#[test]
 fn no_lease_unlocks_a_key_whose_change_is_unmarked() {
     let (mut script, permit) = after(change_key(KeyChange::Rotate));
     let (gate, caller) = (script.node.gate(), caller());
