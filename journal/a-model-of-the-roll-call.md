@@ -24,6 +24,7 @@ I had suspected the last five while I wrote it, and it confirmed each.
 | The default minimum for views that nobody shows | [A lone member](bugs/three-short-cuts-that-the-model-refuted.md) |
 | Witnesses lift the two-region rule once they are named | [An order that was never committed](bugs/three-short-cuts-that-the-model-refuted.md) |
 | A gap's short cut after `--dead` | [The dead as the rival](bugs/three-short-cuts-that-the-model-refuted.md) |
+| Disks from the genesis anchor its secret again | [Other founders](bugs/a-claimed-secret-got-other-founders.md) |
 | Today's rules | The two cases below |
 
 Those that are in the function are mutations, in `roll-rule.toml`. The rest are the model's own rules.
@@ -54,7 +55,7 @@ A node that joined after the only leaver had gone could be spared, if the record
 
 ## Not modelled
 - Witnesses' own word, strangers and foundings, which have their own models.
-- Nodes that become members without a block: in the last step of the genesis, or by `recover --keep`. A node that was never a member here can then help one that is. A model that tested this showed it for the genesis, on real processes, in 4 of 4 runs. It is a known issue. The likely fix is for the claim to name the nodes that may become founders, and nobody has tried it.
+- A node that becomes a member without a block, by `recover --keep`. One that was never a member here could then help one that is. The genesis [had that hole](bugs/a-claimed-secret-got-other-founders.md), and is now modelled.
 - The past of a cluster from before the raise. It is taken to have had the default minimum, and today's regions.
 - A standing excuse that was cancelled after the moment to which the replicas went back. A cold start can't know of that.
 

@@ -63,6 +63,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A fork was told by chance](../bugs/a-fork-was-told-by-chance.md) | 0.8.0 | current |
 | [A forgotten history served again](../bugs/a-forgotten-history-served-again.md) | 0.8.0 | current |
 | [A cut-off leader ended a term](../bugs/a-cut-off-leader-ended-a-term.md) | 0.8.0 | current |
+| [A claimed secret got other founders](../bugs/a-claimed-secret-got-other-founders.md) | 0.8.0 | current |
 | [A certificate outran its entry in the admin log](../bugs/a-certificate-outran-its-entry.md) | 0.8.0 | current |
 | [What a tester found in the witnesses](../bugs/what-a-tester-found-in-witnesses.md) | 0.7.0 | current |
 | [Two replicas that ran on unheard took in a third](../bugs/two-replicas-took-in-a-third.md) | 0.7.0 | current |

@@ -3,6 +3,7 @@
 //! A secret is a number and stands for its own hash. Claims, views and holding reports may arrive late or twice.
 //! The registry may give up on a claim at any time before the anchor, since it can't tell dead holders from slow ones.
 
+pub mod founders;
 pub mod restore;
 
 use stateright::{Model, Property};

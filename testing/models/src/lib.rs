@@ -29,6 +29,7 @@ pub fn cases() -> Vec<Case> {
         membership::cases,
         dropping::cases,
         genesis::cases,
+        genesis::founders::cases,
         genesis::restore::cases,
         registry::cases,
         registry::confirm_cases,

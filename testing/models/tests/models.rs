@@ -23,6 +23,7 @@ fn dropping_silent_members_is_safe_and_needs_each_rule() {
 #[test]
 fn genesis_is_safe_and_needs_each_rule() {
     check(genesis::cases());
+    check(genesis::founders::cases());
     check(genesis::restore::cases());
 }
 

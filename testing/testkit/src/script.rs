@@ -140,7 +140,17 @@ impl Script {
         Self::joining_at(Format::NEWEST)
     }
 
+    /// Registered, in a cluster that has no secret yet.
+    pub fn before_the_genesis() -> Self {
+        Self::registered(Format::NEWEST, SecretState::Unclaimed)
+    }
+
     fn joining_at(format: Format) -> Self {
+        let (generation, hash) = (0, secret().hash());
+        Self::registered(format, SecretState::Anchored { generation, hash })
+    }
+
+    fn registered(format: Format, secret: SecretState) -> Self {
         let (root, disk, header) = (root_at(format), MemDisk::new(), Header::genesis());
         let mut script = Self {
             node: start_node(&root, &disk, 0),
@@ -168,8 +178,7 @@ impl Script {
             outputs: Vec::new(),
             now: Duration::ZERO,
         };
-        let (generation, hash) = (0, secret().hash());
-        script.change(Change::Secret(SecretState::Anchored { generation, hash }));
+        script.change(Change::Secret(secret));
         script.change_policy(PolicyChange::App(caller().app, Quota::default()));
         script.replace(SEQUENCER);
         script.replace(OTHER);

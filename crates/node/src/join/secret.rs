@@ -2,7 +2,7 @@
 //!
 //! A secret is kept only if the registry names its hash, and one that was anchored is never wiped.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kedge_core::{
     crypto::{Sealed, SecretKey, UnsealKey},
@@ -25,11 +25,13 @@ use crate::{
 };
 
 const RETRY: Duration = Duration::from_millis(300);
+/// A claim that takes over a minute to win finds no holder, and is dropped.
+const MAX_CANDIDATES: usize = 256;
 
 pub(crate) struct Secret {
     file: KeptFile<Held>,
-    /// Minted while nothing was claimed, and not yet on disk.
-    candidate: Option<MasterSecret>,
+    /// Minted while nothing was claimed, or just received, and not yet on disk. Oldest first.
+    candidates: VecDeque<MasterSecret>,
     /// The registry's word that `file` was last compared with.
     settled: Option<SecretState>,
     deriver: Option<Deriver>,
@@ -59,7 +61,7 @@ impl Secret {
     pub fn open(disk: &Arc<dyn Disk>, keys: &[SecretKey]) -> Self {
         Self {
             file: KeptFile::open(SECRET_FILE, disk, keys),
-            candidate: None,
+            candidates: VecDeque::new(),
             settled: None,
             deriver: None,
             next_message: Duration::ZERO,
@@ -155,7 +157,7 @@ impl Secret {
             return false;
         };
         if !self.is_held() {
-            (self.candidate, self.settled) = (Some(secret), None);
+            (self.candidates, self.settled) = ([secret].into(), None);
         }
         true
     }
@@ -172,27 +174,31 @@ impl Secret {
             self.file.advance(&key, cx);
         }
         let Some(seat) = cx.seat else { return };
-        let message = match cx.view.secret {
-            SecretState::Unclaimed
-                if self.is_absent() && cx.view.slots.len() >= cx.view.policy.min_nodes.into() =>
-            {
-                let candidate = self
-                    .candidate
-                    .get_or_insert_with(|| MasterSecret::mint(&mut cx.rng));
-                ToRegistry::Claim {
-                    hash: candidate.hash(),
-                }
+        let has_news = match cx.view.secret {
+            SecretState::Unclaimed => {
+                self.is_absent() && cx.view.slots.len() >= cx.view.policy.min_nodes.into()
             }
-            SecretState::Claimed(hash)
-                if self.holds_durably(cx) && !cx.view.slots[&seat].holds_claim =>
-            {
-                ToRegistry::Holding { hash }
-            }
-            _ => return,
+            SecretState::Claimed(_) => self.holds_durably(cx) && !cx.view.slots[&seat].holds_claim,
+            SecretState::Anchored { .. } => false,
         };
-        if cx.every(&mut self.next_message, RETRY) {
+        if has_news && cx.every(&mut self.next_message, RETRY) {
+            let message = match cx.view.secret.hash() {
+                Some(hash) => ToRegistry::Holding { hash },
+                None => self.new_claim(cx),
+            };
             cx.tell_registry(replicas.best(cx.now), message);
         }
+    }
+
+    /// † A repeat could reach the leader of another history, which would anchor the same secret with other founders.
+    fn new_claim(&mut self, cx: &mut Context) -> ToRegistry {
+        if self.candidates.len() == MAX_CANDIDATES {
+            self.candidates.pop_front();
+        }
+        let secret = MasterSecret::mint(&mut cx.rng);
+        let hash = secret.hash();
+        self.candidates.push_back(secret);
+        ToRegistry::Claim { hash }
     }
 
     fn holds_durably(&self, cx: &Context) -> bool {
@@ -211,7 +217,7 @@ impl Secret {
         }
         let (won, lost): (Vec<_>, _) = held
             .into_iter()
-            .chain(self.candidate.take())
+            .chain(self.candidates.drain(..))
             .partition(|secret| Some(secret.hash()) == state.hash());
         if !lost.is_empty() {
             tracing::info!("wiped a secret whose claim lost");

@@ -5,10 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use kedge_core::{
     derive::MasterSecret,
     ids::{ClusterId, IncarnationId, Nonce},
+    session::ToRegistry,
     status::Refusal,
-    view::Change,
+    view::{Change, SecretState},
 };
-use kedge_node::{Answer, Ask, Message, exchange_binding};
+use kedge_node::{Answer, Ask, Message, Output, exchange_binding};
 
 use kedge_testkit::script::*;
 
@@ -94,4 +95,31 @@ fn reply(script: &mut Script, forge: fn(&mut Exchange)) {
     let binding = exchange_binding(&it.cluster, &it.holder, &it.joiner, it.nonce);
     let answer = seal(&it.secret, &binding);
     script.hear(holder, Message::Answer { id, answer });
+}
+
+#[test]
+fn a_node_claims_each_secret_once_and_holds_whichever_wins() {
+    for winner in 0..3 {
+        let mut script = Script::before_the_genesis();
+        let claims = [(); 3].map(|()| {
+            script.confirm();
+            script.await_new(|output| match output {
+                Output::Registry {
+                    message: ToRegistry::Claim { hash },
+                    ..
+                } => Some(*hash),
+                _ => None,
+            })
+        });
+        assert_eq!(std::collections::BTreeSet::from(claims).len(), 3);
+        let (generation, hash) = (0, claims[winner]);
+        for state in [
+            SecretState::Claimed(hash),
+            SecretState::Anchored { generation, hash },
+        ] {
+            script.change(Change::Secret(state));
+            script.confirm();
+        }
+        assert_eq!(script.refusal(), Some(Refusal::CatchingUp));
+    }
 }

@@ -1,4 +1,7 @@
 //! When to anchor a claimed secret, and when to give up on it.
+//!
+//! The founders become members without a block, so no roll call would learn of other founders. Hence a secret has at most
+//! one anchor, whatever disks go back: its node names it in one message, and only the leader that took that anchors it.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -24,6 +27,8 @@ const HEAD_START: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Genesis {
+    /// The last that this leader has proposed.
+    own: Option<Hash>,
     claim: Option<Claim>,
     /// Each dropped claim doubles the patience, in case the nodes were only slow.
     doublings: u32,
@@ -45,6 +50,11 @@ impl Genesis {
         self.failed.contains(claimant) && now < self.dropped_at + HEAD_START
     }
 
+    pub fn take_claim(&mut self, from: IncarnationId, hash: Hash) -> Command {
+        self.own = Some(hash);
+        Command::Claim(from, hash)
+    }
+
     pub fn review(&mut self, cx: &Context) -> Option<Command> {
         let state = cx.state();
         self.claim
@@ -52,6 +62,11 @@ impl Genesis {
         let SecretState::Claimed(hash) = state.view.secret else {
             return None;
         };
+        // † Its own leader may have anchored it with other founders, in an entry that this log lacks.
+        if self.own != Some(hash) {
+            tracing::warn!("dropping a claim that an earlier leader took");
+            return Some(Command::DropClaim(hash));
+        }
         let claim = self.claim.get_or_insert(Claim {
             hash,
             holders: 0,

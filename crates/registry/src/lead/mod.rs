@@ -271,7 +271,9 @@ impl Leader {
             Errand::Claim(from, hash)
                 if state.may_claim(&hash) && !self.genesis.is_held_back(&from, cx.now) =>
             {
-                self.decide(cx, Lane::Secret, |_, _| Some(Command::Claim(from, hash)));
+                self.decide(cx, Lane::Secret, |it, _| {
+                    Some(it.genesis.take_claim(from, hash))
+                });
             }
             Errand::Holding(from, hash)
                 if state.view.secret == SecretState::Claimed(hash)

@@ -9,7 +9,10 @@ use kedge_core::{
 };
 use kedge_registry::admin::{Action, Revocation};
 
-use crate::world::World;
+use crate::{
+    recovery::{disks, restart_from},
+    world::World,
+};
 
 fn claim(world: &World) -> Option<Hash> {
     world.view().secret.hash()
@@ -159,6 +162,41 @@ fn genesis_needs_a_majority_of_current_processes_and_sends_the_rest_back() {
     assert_eq!(world.view().slots.len(), 3);
     assert!([0, 2, 3].iter().all(|&node| world.is_member(node)));
     world.until(10_000, |it| it.members() == 5);
+}
+
+fn three_with_a_claim() -> (World, Option<Hash>) {
+    let mut world = World::with_replicas(5);
+    world.add_nodes(3);
+    world.until(3000, |it| holders(it) == 3);
+    assert!(!world.view().secret.is_anchored());
+    let first = claim(&world);
+    (world, first)
+}
+
+/// Those would take writes of which the first founders' roll call knows nothing.
+#[test]
+fn disks_from_the_genesis_give_its_secret_no_other_founders() {
+    let (mut world, first) = three_with_a_claim();
+    let early = disks(&world);
+    world.await_anchors(5000);
+    assert_eq!(claim(&world), first);
+
+    world.stop_nodes(0..3);
+    restart_from(&mut world, early);
+    world.nodes[0].view = None;
+    world.reboot(0);
+    world.add_nodes(2);
+    world.until(30_000, |it| it.view().secret.is_anchored());
+    assert_ne!(claim(&world), first);
+}
+
+/// The old leader's disk may have an anchor that was never committed.
+#[test]
+fn a_new_leader_begins_the_genesis_again() {
+    let (mut world, first) = three_with_a_claim();
+    world.kill_replica(world.leader().unwrap());
+    world.until(5000, |it| it.members() == 3);
+    assert_ne!(claim(&world), first);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 """The replicas and founder A start from snapshots of the genesis's last step, while founders B and C are cut off and run on. Two new
-nodes become founders there, and with A acknowledge a write. A stops, and the replicas get their later disks back. B and C vouch, nobody
-waits for A, and the older value is read. CONTROL=1: the snapshots are from just after the genesis.
+nodes become founders there. A stops, and the replicas get their later disks back. B and C vouch, and nobody waits for A. So the early
+disks must have acknowledged no write of this cluster's clients. CONTROL=1: the snapshots are from just after the genesis.
 """
 
 import asyncio
@@ -350,23 +350,22 @@ def other_founders():
         cluster.network.cut_off(b, c), cut_power(a, *replicas)
         late = snapshot("late", *replicas)
         put_back(early), start(*replicas, a, d, e)
-        is_written = (
-            until(lambda: cluster.is_ready(a), 20)
-            and words(cluster, "app", "create", "pay")
-            and client.is_written(a, "db", "new", 15)
-        )
-        if not is_written:
-            need(CONTROL, "the early disks took no write")
-            yield True, "no write is lost", "the early disks acknowledged none"
-            return
+        need(until(lambda: cluster.is_ready(a), 20) or CONTROL, "A did not serve")
+        log(words(cluster, "app", "create", "pay"))
+        is_written = client.is_written(a, "db", "new", 15)
+        log(client.call(a, "PUT", "/v1/secrets/other", "new"))
         time.sleep(2), cut_power(a, d, e, *replicas)
         put_back(late), cluster.network.cut_off(), start(*replicas)
         answer = client.read(b, "db", 20)
-        yield (
-            answer != (200, "old"),
-            '"new", which founder A has on its disk, or a refusal',
-            answer,
-        )
+        if is_written:
+            wanted = '"new", which founder A has on its disk, or a refusal'
+            yield answer != (200, "old"), wanted, answer
+        else:
+            yield (
+                answer == (200, "old"),
+                '"old", the last that was acknowledged',
+                answer,
+            )
 
 
 judge(other_founders)

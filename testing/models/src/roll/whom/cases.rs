@@ -13,6 +13,7 @@ const LOST_ORDERS: &[Kind] = &[Removals, Minimums, Excuses, Recoveries];
 const SHRINKING: Size = size("aaa", 3, &[Removals, Minimums], [2, 4, 2]);
 const CANCELS: Size = size("aaa", 3, &[Removals, Cancels, Revocations], [2, 2, 1]);
 const RIVALS: Size = size("aabbb", 5, &[Rivals, RegionRemovals], [2, 2, 2]);
+const GENESES: Size = size("aaaaa", 3, &[Geneses, Joins], [0, 3, 1]);
 const LIFTED: Size = size("aabbb", 5, LIFTS, [3, 2, 1]);
 
 const fn size(regions: &'static str, founders: u8, kinds: &'static [Kind], steps: [u8; 3]) -> Size {
@@ -65,6 +66,7 @@ pub fn cases() -> Vec<Case> {
         quick("once-alone", once_alone, &[]),
         quick("shrinking", SHRINKING, &[SPARED]),
         quick("growing", size("aaaaa", 3, growth, [1, 4, 1]), &[SPARED]),
+        quick("geneses", GENESES, &[SPARED]),
         quick("cancels", CANCELS, &[SPARED]),
         quick(
             "recoveries",
@@ -101,6 +103,7 @@ pub fn needs() -> Vec<Case> {
         needs(Rule::ExcusesLapse, CANCELS),
         needs(Rule::RivalsNeedTwoRegions, RIVALS),
         needs(Rule::DeadEndsThePast, RIVALS),
+        needs(Rule::OneSetOfFounders, GENESES),
     ]
 }
 

@@ -127,6 +127,7 @@ impl Judge {
         };
         let keepers = keepers.intersection(registry.members.minus(registry.revoked));
         !is_excused
+            && [registry, chosen(own, occasion).registry].map(|it| it.secret) == [writer.secret; 2]
             && registry.shrinkings.includes(writer.shrinkings)
             && !self
                 .passed_over(own, occasion)

@@ -30,6 +30,8 @@ pub enum Kind {
     Uncommitted,
     Rivals,
     Recoveries,
+    /// Starts from disks on which the secret is only claimed.
+    Geneses,
 }
 
 #[derive(Clone, Copy)]
@@ -92,6 +94,7 @@ pub enum Step {
         twins: Set,
     },
     Start(Start, Snapshot),
+    Found(Set),
 }
 
 impl Model for Whom {
@@ -136,6 +139,13 @@ impl Model for Whom {
                 let starts = starts.into_iter().flatten();
                 steps.extend(starts.map(|it| Step::Start(it, snapshot)));
             }
+            let founders = Set::below(self.size.regions.len() as u8).subsets();
+            let founders = founders.filter(|it| 2 * it.len() > self.size.minimum);
+            steps.extend(
+                founders
+                    .filter(|_| self.has(Kind::Geneses))
+                    .map(Step::Found),
+            );
         }
     }
 
@@ -153,6 +163,7 @@ impl Model for Whom {
                 twins,
             } => self.store(&mut next, storers, joiner, twins),
             Step::Start(start, snapshot) => self.start(&mut next, start, snapshot),
+            Step::Found(founders) => self.found(&mut next, founders),
         }
         Some(next)
     }
@@ -280,6 +291,22 @@ impl Whom {
         if state.left.blocks == 0 {
             state.snapshots.clear();
         }
+    }
+
+    /// No roll is called, and no block is stored.
+    fn found(&self, state: &mut State, founders: Set) {
+        let mut registry = Registry::first(founders, self.size.minimum);
+        if self.rules.on(Rule::OneSetOfFounders) {
+            registry.secret = state.left.starts;
+        }
+        state.left.starts -= 1;
+        state.present = Snapshot {
+            registry: self.judge.note(registry),
+            runs_on: false,
+            since: Set::default(),
+        };
+        state.probation = None;
+        state.keep(state.present);
     }
 
     fn start(&self, state: &mut State, start: Start, snapshot: Snapshot) {

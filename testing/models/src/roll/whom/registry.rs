@@ -17,6 +17,8 @@ pub enum Rule {
     /// So does a recovery with `--dead`.
     DeadEndsThePast,
     RivalsNeedTwoRegions,
+    /// Disks from the genesis get other founders only [with another secret](crate::genesis::founders).
+    OneSetOfFounders,
     /// The last two are conditions, and no rules of the product.
     NoTwins,
     RivalsKeepTheirExcuse,
@@ -33,6 +35,8 @@ pub struct Snapshot {
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Registry {
+    /// Clients and nodes take a history with another one for another cluster.
+    pub secret: u8,
     pub members: Set,
     pub leaving: Set,
     pub accepts_loss: Set,
@@ -68,6 +72,7 @@ impl Registry {
     pub fn first(members: Set, minimum: u8) -> Self {
         let none = Set::default();
         Self {
+            secret: 0,
             members,
             leaving: none,
             accepts_loss: none,
