@@ -8,6 +8,7 @@
 
 mod beat;
 mod call_back;
+mod early;
 mod openings;
 mod reader;
 mod sessions;
@@ -223,14 +224,21 @@ impl Datagrams {
             return self.take_opening(datagram, route, waited, sieve);
         }
         let (id, datagram_bytes) = (datagram::session_of(datagram)?, datagram.len());
-        let Some(shared) = self.port.sessions.get(id) else {
+        let mut shared = self.port.sessions.get(id);
+        if shared.is_none() {
             self.port.junk.lock().note(self.lane.seconds());
+            if self.port.openings.early.keep(id, route.to, datagram) {
+                return Some(());
+            }
+            // It may have begun just now.
+            shared = self.port.sessions.get(id);
+        }
+        let Some(shared) = shared else {
             // Anyone can send these, so they get no time that clients are waiting for.
-            let is_early = self.port.openings.keep_early(id, datagram);
-            if !is_early && waited < reader::BEHIND {
+            if waited < reader::BEHIND {
                 route.send(&datagram::reset(id));
             }
-            return is_early.then_some(());
+            return None;
         };
         let mut remote = shared.lock();
         remote.pace.note(self.lane.seconds());

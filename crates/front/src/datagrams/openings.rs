@@ -11,7 +11,7 @@ use std::{
 use kedge_core::{
     crypto::SecretKey,
     frames::datagram::{
-        MAX_MESSAGE_BYTES, Message, Session, SessionId,
+        MAX_MESSAGE_BYTES, Message, Session,
         opening::{Fitness, Heard, Lobby, Visitor},
         pacer::Arrival,
         sieve::{self, Sieve},
@@ -23,10 +23,14 @@ use kedge_core::{
 };
 use kedge_service::Client;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
-use super::{Datagrams, Port, answer, sessions, socket::Route};
+use super::{
+    Datagrams, Port, answer,
+    early::{Early, Place},
+    sessions,
+    socket::Route,
+};
 use crate::{
     connections::Connections,
     tls::{Finished, Greeting, Judged, Welcomed},
@@ -36,14 +40,11 @@ use crate::{
 const STALE: Duration = sieve::QUEUE.saturating_mul(4);
 /// What a caller is told if the door turns it away.
 const WAIT_FOR_TIME: Duration = Duration::from_secs(1);
-/// Finishes that wait for the registry, and the datagrams that are kept for each.
-const MOST_EARLY: (usize, usize) = (4096, 4);
 
 pub(super) struct Openings {
     lobby: Mutex<Lobby<Begun>>,
     greeters: OnceLock<Vec<Greeter>>,
-    /// What has come in a session whose caller is still being judged.
-    early: Mutex<FxHashMap<SessionId, Vec<Vec<u8>>>>,
+    pub early: Arc<Early>,
 }
 
 /// A thread that shakes hands.
@@ -73,17 +74,8 @@ impl Openings {
         Self {
             lobby: Mutex::new(Lobby::new(SecretKey::random(&mut rand::rng()))),
             greeters: OnceLock::new(),
-            early: Mutex::default(),
+            early: Arc::default(),
         }
-    }
-
-    /// Returns whether this session is yet to begin.
-    pub fn keep_early(&self, id: SessionId, datagram: &[u8]) -> bool {
-        let mut early = self.early.lock();
-        let kept = early.get_mut(&id).map(|kept| {
-            kept.extend((kept.len() < MOST_EARLY.1).then(|| datagram.into()));
-        });
-        kept.is_some()
     }
 }
 
@@ -148,6 +140,7 @@ impl Datagrams {
                 greeter.datagrams.lane.strangers.spawn(welcome).detach();
             }
             Some(Heard::Finish(visitor, begun, finish)) => {
+                let place = self.port.openings.early.reserve(route.to);
                 let visit = Visit {
                     visitor,
                     route,
@@ -155,7 +148,8 @@ impl Datagrams {
                     trip: (begun.welcomed_at, now.saturating_sub(waited)),
                 };
                 let line = begun.greeter.datagrams.lane.strangers.clone();
-                (line.spawn(begun.greeter.finish(begun.handshake, finish, visit))).detach();
+                let finish = (begun.greeter).finish(begun.handshake, finish, visit, place);
+                line.spawn(finish).detach();
             }
         }
         Some(())
@@ -195,14 +189,14 @@ impl Greeter {
     }
 
     /// A caller that does not get in is declined. It then dials, and there hears why.
-    async fn finish(self, handshake: Box<Welcomed>, flight: Vec<u8>, visit: Visit) {
+    async fn finish(self, handshake: Box<Welcomed>, flight: Vec<u8>, visit: Visit, place: Place) {
         let lane = &self.datagrams.lane;
         let (meters, finished) = (
             &lane.meters,
             handshake.finish((&flight, visit.visitor.address), lane),
         );
         drop(flight);
-        let counter = match async { self.judge(finished?, &visit).await }.await {
+        let counter = match async { self.judge(finished?, &visit, place).await }.await {
             Some(()) => &meters.handshakes,
             None => {
                 visit.route.send(&visit.visitor.decline());
@@ -212,19 +206,15 @@ impl Greeter {
         counter.fetch_add(1, Relaxed);
     }
 
-    async fn judge(&self, finished: Finished, visit: &Visit) -> Option<()> {
+    async fn judge(&self, finished: Finished, visit: &Visit, mut place: Place) -> Option<()> {
         let Finished {
             mut session,
             mut frames,
             caller,
         } = finished;
-        let (Connections { tls, lane, .. }, early) =
-            (&*self.connections, &self.datagrams.port.openings.early);
-        Some(early.lock())
-            .filter(|it| it.len() < MOST_EARLY.0)?
-            .insert(session.id, Vec::new());
+        let Connections { tls, lane, .. } = &*self.connections;
+        place.narrow_to(session.id)?;
         let Judged { ruling, caller } = tls.judge(caller, visit.visitor.address, lane).await;
-        let kept = early.lock().remove(&session.id);
         if let Some(ruling) = ruling {
             let ruling = Some(wire::encode(&ruling)).filter(|it| it.len() <= MAX_MESSAGE_BYTES)?;
             sessions::send(&mut session, &Message::Ruling(ruling.into()), &visit.route);
@@ -233,12 +223,14 @@ impl Greeter {
                 return Some(());
             }
         }
-        for mut datagram in kept.into_iter().flatten() {
-            if let Ok(Message::First(more)) = session.open(&mut datagram) {
-                frames.extend_from_slice(&more);
+        place.leave(|kept| {
+            for mut datagram in kept {
+                if let Ok(Message::First(more)) = session.open(&mut datagram) {
+                    frames.extend_from_slice(&more);
+                }
             }
-        }
-        self.let_in(session, caller?, frames, visit)
+            self.let_in(session, caller?, frames, visit)
+        })
     }
 
     /// The finish had the address's token, so the session needs no other.

@@ -9,6 +9,7 @@ use kedge_core::{
     frames::datagram::{
         DATAGRAM_BYTES, Message, Session, Side,
         opening::{Knock, Told},
+        reset,
     },
     login::{self, Envelope, Minute, PetitionKey, Plea, Proof, Ruling, Stay, Verdict},
 };
@@ -166,6 +167,37 @@ fn a_session_opens_in_six_datagrams_with_its_first_key_and_goes_on() {
     session.seal(&Message::Frames(derive(&port, 2).into()), &mut next);
     send(&socket, &next);
     assert_eq!(answer_in(&socket, &mut session), (2, None));
+}
+
+/// The node reads it before it has checked the finish, while it does, or as the session begins.
+#[test]
+fn a_request_right_behind_its_finish_is_answered_without_a_reset() {
+    let port = serving();
+    for gap_us in (0..40).map(|step| 25 * (step / 2)) {
+        let (socket, knock, mut session) = Opener::plain(&port).finish(&[]);
+        let mut request = Vec::new();
+        session.seal(&Message::First(derive(&port, 1).into()), &mut request);
+        send(&socket, &knock.datagrams());
+        thread::sleep(Duration::from_micros(gap_us));
+        send(&socket, &request);
+        // The greeting may come by itself.
+        let mut replies = Vec::new();
+        while !has_keys(&replies) {
+            let mut datagram = receive(&socket, PATIENCE).unwrap();
+            assert_ne!(datagram, reset(session.id), "{gap_us} µs behind");
+            replies = frames_in(&mut session, &mut datagram);
+        }
+    }
+}
+
+fn has_keys(mut replies: &[u8]) -> bool {
+    while let Some((frame, length)) = frames::decode::<frames::ReplyFrame>(replies).unwrap() {
+        if matches!((frame.id, frame.reply), (1, frames::Reply::Keys(_))) {
+            return true;
+        }
+        replies = &replies[length..];
+    }
+    false
 }
 
 #[test]
