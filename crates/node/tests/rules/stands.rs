@@ -3,11 +3,13 @@
 use kedge_core::{
     ended::{Endings, Lull},
     format::Format,
+    ids::Nonce,
+    login::Petition,
     policy::Caller,
-    session::{Horizon, ToNode},
+    session::{Horizon, ToNode, ToRegistry},
     view::Change,
 };
-use kedge_node::{Event, Permit, Reply, Request};
+use kedge_node::{Event, Output, Permit, Reply, Request};
 use kedge_testkit::script::*;
 
 /// Returns the round that it begins.
@@ -124,4 +126,55 @@ fn a_node_hears_a_quorum_for_as_long_as_it_stands_though_no_key_is_asked_for() {
     assert!(gate.is_out_of_touch());
     script.pass(2 * SECOND);
     assert!(gate.hears_no_quorum());
+}
+
+/// Returns the replica that it goes to.
+fn petition(script: &mut Script, id: u64) -> u8 {
+    script.handle(Event::Request(Request::Petition(id, Petition::Key.into())));
+    let sent = script.outputs.iter().rev().find_map(|output| match output {
+        Output::Registry {
+            slot,
+            message: ToRegistry::Petition(..),
+        } => Some(*slot),
+        _ => None,
+    });
+    sent.expect("it is sent at once")
+}
+
+#[test]
+fn in_an_election_logins_go_to_the_near_replica_that_stands() {
+    const NEAR: u8 = 1;
+    let mut script = Script::serving_at(Format::V7);
+    let (id, nonce) = (
+        script.clock().since_boot.as_micros() as u64,
+        Nonce::default(),
+    );
+    for slot in [NEAR, 2, 0] {
+        let message = ToNode::Pong {
+            id,
+            nonce,
+            ready: true,
+        };
+        script.handle(Event::Registry { slot, message });
+        script.pass(8 * MOMENT);
+    }
+    petition(&mut script, 1);
+    let round = script.begin_round();
+    assert!(round.takes_stand);
+    // No replica can confirm, so the node gives up on each in turn.
+    for _ in 0..3 {
+        script.pass(2 * SECOND / 5);
+        let message = ToNode::Stands(round.id, present(&script));
+        script.handle(Event::Registry {
+            slot: NEAR,
+            message,
+        });
+        let id = script.now.as_micros() as u64;
+        assert_eq!(petition(&mut script, id), NEAR);
+        let message = ToNode::Ruling(id, kedge_core::login::Ruling::LoggingOut.into());
+        script.handle(Event::Registry {
+            slot: NEAR,
+            message,
+        });
+    }
 }
