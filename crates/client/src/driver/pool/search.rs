@@ -10,6 +10,7 @@ use super::{MAX_LINKS, Pool, STALL, dials::Dial};
 use crate::{
     driver::{
         beacon::{Beacon, News},
+        connection::HEAD_START,
         credit::{Claim, DIAL_SPREAD},
         link::{Health, Link, LinkId},
     },
@@ -27,6 +28,8 @@ const LAPSED_TRIAL: (Duration, Duration) = (Duration::from_millis(1500), Duratio
 const DIAL_PATIENCE: Duration = Duration::from_millis(400);
 /// With no link or no lease, dials overlap sooner, so that a dead or far seed costs little.
 const FIRST_DIAL_PATIENCE: Duration = Duration::from_millis(80);
+/// Of so many, one is probably in the nearest region.
+const RACING_SEEDS: usize = 3;
 
 impl Pool {
     /// When a request that these links have had since `sent` becomes a reason to dial. Links that have left
@@ -138,6 +141,7 @@ impl Pool {
             return;
         }
         let patience = match self.links.is_empty() || !leased {
+            true if self.races_seeds() => HEAD_START,
             true => FIRST_DIAL_PATIENCE * (1 << self.dials.len().min(3)),
             false => DIAL_PATIENCE,
         };
@@ -183,6 +187,17 @@ impl Pool {
                 }
             }
         }
+    }
+
+    /// Whether the seed that is dialled next has only a round trip inside a region to itself. Once one has failed a new
+    /// client, its region may be down, and the next in the list may be in the farthest.
+    fn races_seeds(&self) -> bool {
+        self.atlas.is_blank()
+            && self.links.is_empty()
+            && self.trouble.is_some()
+            && !self.search.was_turned_away
+            && self.dials.len() + 1 < RACING_SEEDS
+            && self.seeds.untried() > 1
     }
 
     /// A node that has been revoked or removed refuses for good, and still answers pings.

@@ -62,6 +62,10 @@ impl Seeds {
         has_replicas && (self.tried > 0 || self.nodes().next().is_none())
     }
 
+    pub fn untried(&self) -> usize {
+        self.nodes().count().saturating_sub(self.tried)
+    }
+
     /// Returns whether it is the first list.
     pub fn set_listed(&mut self, mut addresses: Vec<String>) -> bool {
         addresses.reverse();
