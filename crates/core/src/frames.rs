@@ -197,6 +197,11 @@ pub enum Reply<'a> {
     Spacing {
         ms: u16,
     },
+    /// Unasked, with id 0, to a client that reads format 8, and whose app has no leases: how long derives now wait here
+    /// for a quorum. It comes ahead of all keys, pongs and leases, so one without it says that they don't wait.
+    Check {
+        ms: u16,
+    },
 }
 
 impl ReplyFrame<'_> {

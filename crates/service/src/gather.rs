@@ -3,7 +3,7 @@
 //!
 //! † A request joins only a round that has not been sent, so its confirm starts after it arrived.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use kedge_core::{ids::Hash, lease::MerkleTree};
 use kedge_node::Request;
@@ -33,6 +33,8 @@ pub struct Part {
     sent: VecDeque<Sent>,
     /// Its last round was busy and quick, so it should be ready for another before this.
     expected_by: Option<Instant>,
+    /// How long its last round for keys took, of those that succeeded.
+    pub stand_took: Option<Duration>,
 }
 
 pub struct Open {
@@ -52,7 +54,7 @@ pub struct Sent {
     pub ticket: Ticket,
     pub hasty: Option<Ticket>,
     pub nonces: Option<MerkleTree>,
-    need: Need,
+    pub need: Need,
     requests: usize,
 }
 
@@ -64,6 +66,7 @@ impl Gather {
             token: lane as u64,
             sent: VecDeque::new(),
             expected_by: None,
+            stand_took: None,
         };
         Self((0..lanes).map(|lane| Aligned(part(lane).into())).collect())
     }
@@ -191,8 +194,6 @@ impl Part {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     const QUICK: Duration = Duration::from_micros(300);

@@ -109,6 +109,12 @@ impl Rounds {
         })
     }
 
+    /// About how long the next round for keys will take.
+    pub fn last_stand(&self) -> Duration {
+        let took = self.service.gather.part(self.lane).stand_took;
+        took.unwrap_or_else(|| self.service.gate.distances.to_quorum())
+    }
+
     pub fn begin_lease(&self, nonce: Nonce) -> Leasing {
         let (ticket, leaf) = self.join(Need::Lease, |round| {
             round.nonces.push(nonce_leaf(&nonce));
@@ -311,6 +317,9 @@ impl Courier {
         };
         let waited = now - sent.at;
         self.service.timings.confirm.observe(waited.as_secs_f64());
+        if sent.need == Need::Stand && result.is_ok() {
+            self.part().stand_took = Some(waited);
+        }
         let (at, nonces) = (now, sent.nonces);
         let result = result.map_err(Error::from);
         if let Some(hasty) = sent.hasty {

@@ -9,7 +9,7 @@ use kedge_core::{
     error::Code,
     frames::{self, Request, RequestFrame},
     ids::{IncarnationId, NodeId},
-    timing::RENEWAL_BEAT,
+    timing::{DERIVE_ON_TIME, RENEWAL_BEAT},
 };
 use rustls::ClientConfig;
 use tokio::time::Instant;
@@ -50,10 +50,13 @@ const MAX_QUEUE: Duration = Duration::from_millis(400);
 /// another region, whatever an earlier stall has taught the client to expect.
 pub(super) const NEAR_PATIENCE: Duration = Duration::from_millis(40);
 
+/// No node can talk a client into waiting longer for its check: a derive would be late after that anyway.
+const LONGEST_CHECK: Duration = DERIVE_ON_TIME;
+
 /// Kinds of request, by what they wait for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Pace {
-    /// The node alone answers.
+    /// The node alone answers, or else after its [check](Link::check).
     Instant,
     Read,
     Write,
@@ -172,6 +175,10 @@ pub(super) struct Link {
     pub spacing: Duration,
     /// The shortest wait for a pong or a derive.
     pub quickest: Duration,
+    /// How long a derive waits there for a quorum, since its app has no leases. Otherwise zero.
+    pub check: Duration,
+    /// The same, as told ahead of the next reply.
+    told_check: Duration,
     /// Set once it can't be used any more.
     pub broken: Option<Error>,
     /// Closed by the client's choice, through no fault of the node.
@@ -216,6 +223,8 @@ impl Link {
             opened: now,
             used: now,
             quickest: Duration::MAX,
+            check: Duration::ZERO,
+            told_check: Duration::ZERO,
             retired: false,
             heard: now,
             arrival: None,
@@ -272,6 +281,20 @@ impl Link {
     /// A derive that takes longer is late, for a node at this distance.
     pub fn prompt(&self) -> Duration {
         NEAR_PATIENCE.saturating_add(self.quickest.saturating_mul(2))
+    }
+
+    pub fn told_check(&mut self, check: Duration) {
+        self.told_check = check.min(LONGEST_CHECK);
+    }
+
+    /// For a reply that would have come with one.
+    pub fn take_check(&mut self) {
+        self.check = std::mem::take(&mut self.told_check);
+    }
+
+    /// The least time in which a derive is answered there.
+    pub fn least_wait(&self) -> Duration {
+        self.quickest.saturating_add(self.check)
     }
 
     /// Zero until it has been timed.
@@ -409,7 +432,8 @@ impl Link {
         let refuses = self.health >= Health::Refusing;
         (
             refuses,
-            self.connection.unheard(now) > LOST,
+            // With a check at each node, a hedge comes too late to make up for a bad choice.
+            self.connection.unheard(now) > LOST || !self.check.is_zero() && !self.answers(now),
             stalled,
             self.health,
             self.outdated,
@@ -431,7 +455,7 @@ impl Link {
         };
         self.meters[pace.meter()].time(frame.id, held, now);
         if pace == Pace::Instant {
-            self.unanswered.get_or_insert(now);
+            self.unanswered.get_or_insert(now + self.check);
         }
         self.connection.send(frame);
     }
@@ -489,7 +513,9 @@ impl Link {
         for (index, meter) in self.meters.iter_mut().enumerate() {
             let timed = meter.timing.take_if(|(timed, ..)| *timed == id);
             if let Some((_, sent, held)) = timed.filter(|_| served) {
-                meter.record(now - sent, held);
+                let is_checked = index == Pace::Instant.meter() && id != PING_ID;
+                let check = self.check * u32::from(is_checked);
+                meter.record((now - sent).saturating_sub(check), held);
                 match index == Pace::Instant.meter() {
                     true => self.quickest = self.quickest.min(now - sent),
                     false => self.stalled_until = now,

@@ -165,7 +165,8 @@ impl Pool {
         let usable = || usable().filter(|(_, link)| untried(link) && is_open(link));
         // A region fails as one, so its third link is a poor bet. For what waits on the registry
         // anyway, the trip abroad is short beside a second wait at home.
-        let enough = if pace == Pace::Instant { 2 } else { 1 };
+        let is_alone = pace == Pace::Instant && self.links.iter().all(|it| it.check.is_zero());
+        let enough = if is_alone { 2 } else { 1 };
         let is_crowded = |link: &Link| {
             let alike = |it: &&Link| waiting.contains(&it.id) && it.region() == link.region();
             waiting.len() >= enough && self.links.iter().filter(alike).count() >= enough
@@ -184,10 +185,13 @@ impl Pool {
         // Judged by its peers too: one slow node is hedged early, but a busy cluster is not.
         let peers = usable().filter(|(_, link)| link.health <= best.health);
         let usual = peers.filter_map(|(_, link)| link.usual_wait(pace)).min();
-        let (mut least, mut most) = pace.patience();
+        let ((mut least, mut most), mut check) = (pace.patience(), Duration::ZERO);
         if pace == Pace::Instant {
             // A spare is timed once, perhaps in a rush. Its neighbour is timed all the time.
             let neighbours = self.links.iter().filter(|it| it.region() == best.region());
+            check = neighbours
+                .clone()
+                .fold(best.check, |least, it| least.min(it.check));
             let nearest = neighbours.min_by_key(|it| it.quickest).unwrap_or(best);
             least = least.max(self.least_patience(nearest)).min(most);
             most = most.min(nearest.prompt()).max(least);
@@ -196,7 +200,19 @@ impl Pool {
             true => (FIRST_LEASE_PATIENCE + 2 * best.connection.handshake).min(most),
             false => usual.unwrap_or(most / 2).clamp(least, most),
         };
-        Some((index, patience))
+        Some((index, check + patience))
+    }
+
+    /// A derive is overdue at the link with this id. If each needs a check, the next must not find out the same of its neighbour.
+    pub fn doubt_neighbours(&mut self, id: LinkId, epoch: u64, now: Instant) {
+        let Some(region) = (self.link(id).filter(|it| !it.check.is_zero())).map(Link::region)
+        else {
+            return;
+        };
+        let is_in_doubt = |it: &&mut Link| it.region() == region && it.owes_since().is_none();
+        for link in self.links.iter_mut().filter(is_in_doubt) {
+            link.ping(epoch, &mut self.credit, now);
+        }
     }
 
     /// Whether some link that `untried` allows will take a request once its pause is over.

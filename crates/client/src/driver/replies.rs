@@ -179,6 +179,11 @@ impl Driver {
         if let Reply::Starved = reply {
             return link.starved(now);
         }
+        match reply {
+            Reply::Check { ms } => return link.told_check(Duration::from_millis(ms.into())),
+            Reply::Keys(_) | Reply::Pong | Reply::Leased { .. } => link.take_check(),
+            _ => {}
+        }
         if let Reply::Spacing { ms } = reply {
             return self.pool.space(index, Duration::from_millis(ms.into()));
         }

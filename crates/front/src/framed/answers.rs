@@ -336,6 +336,13 @@ impl<'a> Answers<'a> {
     }
 
     fn encode(&mut self, id: u64, answer: Answer) {
+        if matches!(answer, Answer::Keys(_) | Answer::Pong | Answer::Lease(_))
+            && self.client.format >= Format::V8
+            && let Some(check) = self.client.check_before_derives()
+        {
+            let ms = u16::try_from(check.as_millis()).unwrap_or(u16::MAX);
+            self.hint(0, Reply::Check { ms });
+        }
         match answer {
             Answer::Pong => self.reply(id, Reply::Pong),
             Answer::Status(status) => self.reply(id, Reply::Status(&status.to_string())),

@@ -397,3 +397,75 @@ fn a_revoked_clients_batch_spends_nothing_of_its_apps_rate() {
         "HTTP/1.1 200 OK"
     );
 }
+
+fn ask(port: &Port, hello: Hello, request: frames::Request<'_>) -> impl Read + Send + use<> {
+    let (mut stream, mut bytes) = (port.connect(hello.protocols()), Vec::new());
+    frames::encode(&frames::RequestFrame::new(1, 1, request), &mut bytes);
+    stream.write_all(&bytes).unwrap();
+    stream
+}
+
+const DERIVE: frames::Request<'static> = frames::Request::Derive(DeriveRequest {
+    path: "a",
+    context: "",
+    length: 32,
+    generation: 0,
+});
+
+fn with_leases(are_on: bool) -> Port {
+    let mut port = Port::start();
+    port.script.unix_ms = u64::MAX / 2;
+    port.script.pass(script::MOMENT);
+    (port.script).change_policy(PolicyChange::ConfirmDerives(caller().app, !are_on));
+    port.script.confirm();
+    port
+}
+
+/// The one that comes ahead of the answer.
+fn told_check(mut stream: impl Read) -> Option<u16> {
+    let mut check = None;
+    loop {
+        let mut length = [0; 4];
+        stream.read_exact(&mut length).unwrap();
+        let mut body = vec![0; u32::from_le_bytes(length) as usize];
+        stream.read_exact(&mut body).unwrap();
+        match wire::decode(&body).unwrap() {
+            frames::ReplyFrame { id: 1, .. } => return check,
+            frames::ReplyFrame {
+                reply: frames::Reply::Check { ms },
+                ..
+            } => check = Some(ms),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn only_a_new_library_whose_app_has_no_leases_is_told_how_long_a_check_takes() {
+    let (mut port, hello) = (with_leases(false), Hello::new(None, Need::Only));
+    let stream = ask(&port, hello, DERIVE);
+    let check = port.next_request();
+    thread::sleep(Duration::from_millis(60));
+    port.grant(check);
+    assert!(told_check(stream) >= Some(60));
+
+    let pong = |port: &Port, hello| told_check(ask(port, hello, frames::Request::Ping));
+    let format = kedge_core::format::Format::V7;
+    assert!(pong(&port, hello).is_some());
+    assert_eq!(pong(&port, Hello { format, ..hello }), None);
+    assert_eq!(pong(&with_leases(true), hello), None);
+}
+
+#[test]
+fn a_node_that_is_cut_off_refuses_a_derive_without_a_lease_before_any_check() {
+    let mut port = with_leases(false);
+    for _ in 0..50 {
+        if !port.script.node.gate().is_cut_off() {
+            port.script.pass(2 * script::MOMENT);
+        }
+    }
+    assert!(port.script.node.gate().is_cut_off());
+    let (_, error) = next_answer(&mut ask(&port, Hello::new(None, Need::Only), DERIVE));
+    assert_eq!(error.unwrap().code, kedge_core::error::Code::Unavailable);
+    assert!(port.requests.try_recv().is_err());
+}

@@ -143,6 +143,18 @@ impl Client {
         Ok(Answer::EachKey(out, places))
     }
 
+    /// How long its derives now wait for a quorum, if its app has no leases.
+    pub fn check_before_derives(&self) -> Option<Duration> {
+        self.confirms_derives()
+            .then(|| self.lane.rounds.last_stand())
+    }
+
+    fn confirms_derives(&self) -> bool {
+        let standing = self.gate().standing();
+        let app = (standing.view.as_ref()).and_then(|it| it.policy.apps.get(&self.caller.app));
+        app.is_some_and(|it| it.confirms_derives)
+    }
+
     /// The most that the answer to these can hold.
     pub fn key_bytes(requests: &[DeriveRequest<'_>]) -> usize {
         let length = |request: &DeriveRequest<'_>| {
@@ -167,9 +179,17 @@ impl Client {
         {
             return Ok(keys);
         }
-        let mut ticket = self.confirm_stamped(Need::Stand, requests, call);
+        // A node that is cut off says so at once to a caller whom no lease helps.
+        let lease = if self.confirms_derives() {
+            0
+        } else {
+            call.lease
+        };
+        let mut waiting = call;
+        waiting.lease = lease;
+        let mut ticket = self.confirm_stamped(Need::Stand, requests, waiting);
         if !(ticket.permit_by(call.deadline()).await?).can_judge(&self.caller) {
-            ticket = self.lane.rounds.confirm_for(Need::View, requests, call);
+            ticket = self.lane.rounds.confirm_for(Need::View, requests, waiting);
             ticket.permit_by(call.deadline()).await?;
         }
         let permit = ticket.granted();

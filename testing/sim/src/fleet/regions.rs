@@ -225,3 +225,5 @@ async fn a_surge_to_a_fifth_past_the_capacity_is_on_time_after_five_seconds() {
     let late = Regions::settled().await.run(9, 3.2).await;
     assert!(sum(&late[5..]) <= BUDGET, "{late:?}");
 }
+
+mod unleased;

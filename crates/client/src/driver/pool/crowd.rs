@@ -69,7 +69,7 @@ impl Pool {
             deep if deep >= DEEP.0 => (deep, DEEP.1),
             _ => (
                 self.queue(index, now),
-                LONGEST_GATHERING.saturating_sub(link.quickest),
+                LONGEST_GATHERING.saturating_sub(link.least_wait()),
             ),
         };
         self.gathered_at = made + most.min(GATHERS * queue.saturating_sub(NOISE));
@@ -99,7 +99,7 @@ impl Pool {
         let link = &self.links[index];
         let queue = self.queue(index, now).saturating_sub(NOISE);
         let queued = queue * if link.is_home() { 10 } else { 4 };
-        sent + link.round_trip() + JITTER + queued
+        sent + link.round_trip() + link.check + JITTER + queued
     }
 
     /// For a derive that was `made` then: the next moment after which a region that it has not `tried` could no longer answer
@@ -124,7 +124,8 @@ impl Pool {
                 && tried.clone().all(|it| it.region() != link.region())
         };
         let chance = |(index, link): (usize, &Link)| {
-            let left = DERIVE_ON_TIME.checked_sub(link.quickest.saturating_add(link.queue(now)))?;
+            let left =
+                DERIVE_ON_TIME.checked_sub(link.least_wait().saturating_add(link.queue(now)))?;
             let at = overdue.max(made + left.saturating_sub(MARGIN.0));
             (at.max(now) + MARGIN.1 < made + left).then_some((at, index))
         };

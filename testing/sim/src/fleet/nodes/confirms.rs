@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     frames::{
-        self, Request, RequestFrame,
+        self, Reply, ReplyFrame, Request, RequestFrame,
         datagram::{pacer::BEARABLE, stalled::Stalled},
     },
     timing::{CONFIRM_PATIENCE, MAX_REGISTRY_SILENCE, OUT_OF_TOUCH},
@@ -20,11 +20,37 @@ pub(super) struct Touch {
     lost_at: Option<Instant>,
     /// It has lost the other nodes too.
     is_cut_off: bool,
+    /// The clients' app has no leases.
+    confirms_derives: bool,
 }
 
 impl Node {
     pub fn confirm_in(&self, round: Duration) {
         self.touch.send_modify(|it| it.round = round);
+    }
+
+    pub fn turn_leases_off(&self) {
+        self.touch.send_modify(|it| it.confirms_derives = true);
+    }
+
+    /// The same replies, with the hints that a real node adds.
+    pub(super) fn with_checks(&self, replies: Vec<u8>) -> Vec<u8> {
+        let touch = *self.touch.borrow();
+        if !touch.confirms_derives {
+            return replies;
+        }
+        let (mut output, mut rest) = (Vec::new(), &replies[..]);
+        while let Ok(Some((ReplyFrame { reply, .. }, length))) = frames::decode(rest) {
+            if matches!(reply, Reply::Keys(_) | Reply::Pong | Reply::Leased { .. }) {
+                let reply = Reply::Check {
+                    ms: touch.round.as_millis() as u16,
+                };
+                frames::encode(&ReplyFrame { id: 0, reply }, &mut output);
+            }
+            output.extend(&rest[..length]);
+            rest = &rest[length..];
+        }
+        output
     }
 
     /// Its clients still reach it.
@@ -55,7 +81,8 @@ impl Node {
     pub(super) fn sort_out(&self, mut input: &[u8]) -> (Vec<u8>, Vec<u8>) {
         let mut sorted = (Vec::new(), Vec::new());
         while let Ok(Some((RequestFrame { request, .. }, length))) = frames::decode(input) {
-            let is_instant = matches!(request, Request::Derive(_) | Request::Ping)
+            let is_instant = matches!(request, Request::Ping)
+                || matches!(request, Request::Derive(_)) && !self.touch.borrow().confirms_derives
                 || self.touch.borrow().round.is_zero()
                 || self.refuses(&request);
             match is_instant {
