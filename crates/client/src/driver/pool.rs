@@ -164,9 +164,10 @@ impl Pool {
         let is_open = |link: &Link| !link.is_paused() && (!has_turn || link.answers(now));
         let usable = || usable().filter(|(_, link)| untried(link) && is_open(link));
         // A region fails as one, so its third link is a poor bet. For what waits on the registry
-        // anyway, the trip abroad is short beside a second wait at home.
-        let is_alone = pace == Pace::Instant && self.links.iter().all(|it| it.check.is_zero());
-        let enough = if is_alone { 2 } else { 1 };
+        // anyway, the trip abroad is short beside a second wait at home. But a crowd's derives have
+        // had their last chances there, and more copies would fill the other regions' networks.
+        let stays = self.credit.is_in_a_crowd() || self.links.iter().all(|it| it.check.is_zero());
+        let enough = 1 + usize::from(pace == Pace::Instant && stays);
         let is_crowded = |link: &Link| {
             let alike = |it: &&Link| waiting.contains(&it.id) && it.region() == link.region();
             waiting.len() >= enough && self.links.iter().filter(alike).count() >= enough
@@ -201,18 +202,6 @@ impl Pool {
             false => usual.unwrap_or(most / 2).clamp(least, most),
         };
         Some((index, check + patience))
-    }
-
-    /// A derive is overdue at the link with this id. If each needs a check, the next must not find out the same of its neighbour.
-    pub fn doubt_neighbours(&mut self, id: LinkId, epoch: u64, now: Instant) {
-        let Some(region) = (self.link(id).filter(|it| !it.check.is_zero())).map(Link::region)
-        else {
-            return;
-        };
-        let is_in_doubt = |it: &&mut Link| it.region() == region && it.owes_since().is_none();
-        for link in self.links.iter_mut().filter(is_in_doubt) {
-            link.ping(epoch, &mut self.credit, now);
-        }
     }
 
     /// Whether some link that `untried` allows will take a request once its pause is over.
