@@ -257,3 +257,7 @@ mod tests {
         }
     }
 }
+
+pub fn switch(name: &str) -> usize {
+    std::env::var(name).map_or(0, |it| it.parse().unwrap())
+}
