@@ -257,7 +257,3 @@ mod tests {
         }
     }
 }
-
-pub fn switch(name: &str) -> usize {
-    std::env::var(name).map_or(0, |it| it.parse().unwrap())
-}

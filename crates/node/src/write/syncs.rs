@@ -18,7 +18,7 @@ impl Syncing {
         cx: &mut Context,
     ) -> Self {
         // † A power cut must not leave a note of a block that the log lacks: no recovery could keep that.
-        let beside = note.take_if(|_| is_stored && *SERIAL == 0);
+        let beside = note.take_if(|_| is_stored);
         let is_noting = beside.is_some();
         cx.start(Work::Sync(log, note));
         beside.into_iter().for_each(|it| cx.start(Work::Note(it)));
@@ -37,5 +37,3 @@ impl Syncing {
         self.log.take_if(|_| !self.is_noting)
     }
 }
-
-static SERIAL: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| crate::job::switch("K_SERIAL"));

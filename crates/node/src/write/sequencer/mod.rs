@@ -333,12 +333,6 @@ impl Sequencer {
         let height = self.draft.height();
         if height > self.anchoring.stored + 1 {
             spacing = spacing.max(BUSY_SPACING);
-            if !is_far(&self.tally, cx) {
-                spacing = spacing.max(self.tally.quorum_wait() * *BUSY as u32 / 100);
-            }
-        }
-        if height > self.anchoring.stored && !is_far(&self.tally, cx) {
-            spacing = spacing.max(self.tally.quorum_wait() * *ONE as u32 / 100);
         }
         self.linger.note(inbox.arrivals, cx.now);
         let is_work_due = inbox.has(self.term)
@@ -458,6 +452,3 @@ fn draft_from(
     let (key, fresh) = (secret.digest_key(), cx.fresh.clone());
     Draft::new(base, term, &cx.view, key, fresh, receipts)
 }
-
-static BUSY: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| crate::job::switch("K_BUSY"));
-static ONE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| crate::job::switch("K_ONE"));
