@@ -3,7 +3,7 @@
 
 use std::{
     borrow::Cow,
-    sync::{Arc, LazyLock, OnceLock},
+    sync::{Arc, LazyLock, Mutex, OnceLock, Weak},
 };
 
 use rustls_pki_types::CertificateDer;
@@ -59,6 +59,32 @@ pub struct Chain {
     /// The CA as it was at the handshake. While it is the same, no mapping is matched again.
     #[serde(skip)]
     admitted_by: Aside<Option<Arc<ClientCa>>>,
+    /// Likewise a later form of it, whose mappings were found to give the same app and access.
+    #[serde(skip)]
+    matched_by: Aside<LastMatch>,
+}
+
+/// Its address can't pass to another CA, or to a changed one, while this points there.
+#[derive(Debug, Default)]
+struct LastMatch(Mutex<Weak<ClientCa>>);
+
+impl LastMatch {
+    fn is(&self, ca: &Arc<ClientCa>) -> bool {
+        (self.0.lock()).is_ok_and(|it| std::ptr::eq(it.as_ptr(), Arc::as_ptr(ca)))
+    }
+
+    fn set(&self, ca: &Arc<ClientCa>) {
+        if let Ok(mut last) = self.0.lock() {
+            *last = Arc::downgrade(ca);
+        }
+    }
+}
+
+/// A copy may be made into another caller, so it knows nothing.
+impl Clone for LastMatch {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
 }
 
 pub(super) type KeyId = Aside<OnceLock<Option<ClientId>>>;
@@ -180,7 +206,7 @@ impl Policy {
         cas.map(|(&hash, _)| hash).collect()
     }
 
-    /// What its CA's mappings give the caller now, unless they are those of its handshake.
+    /// What its CA's mappings give the caller now, unless that is known to be what its handshake did.
     pub(super) fn remapped(&self, caller: &Caller) -> Result<Option<Access>, Error> {
         let Some(ca) = self.client_cas.get(&caller.ca) else {
             return Ok(None);
@@ -196,12 +222,20 @@ impl Policy {
             return Ok(None);
         }
         // † Hosts control the timer that closes connections, so each request meets today's mappings.
+        if caller.chain.matched_by.0.is(ca) {
+            return Ok(None);
+        }
         let uri = caller.uri();
         let named = ca.uris.name(&uri, Some(&caller.app)).map(|it| (it.0, it.2));
         let access = named.filter(|(app, _)| *app == caller.app);
         let unmapped = "its CA's mappings no longer give this certificate this app; connect again";
         let unmapped = || Error::new(Code::Forbidden, unmapped).because(Reason::Reconnect);
-        Ok(Some(access.ok_or_else(unmapped)?.1))
+        let (_, access) = access.ok_or_else(unmapped)?;
+        // † Only if nothing has changed for it, since it then goes by its handshake again.
+        if (access == Access::Write, &access.role()) == (caller.may_write, &caller.role) {
+            caller.chain.matched_by.0.set(ca);
+        }
+        Ok(Some(access))
     }
 
     pub(super) fn has_ended_renewal(&self, caller: &Caller) -> bool {
@@ -299,5 +333,39 @@ impl UriScheme {
 
     pub fn grant(&self, uri: &str) -> Option<(AppName, Access)> {
         self.name(uri, None).map(|(app, _, access)| (app, access))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        policy::{PolicyChange, UriMapping},
+        trust::TrustRoot,
+    };
+
+    #[test]
+    fn a_change_of_others_mappings_costs_a_connected_client_one_search() {
+        let mut policy = Policy::first(&TrustRoot::empty(Format::NEWEST));
+        let mut list = Vec::new();
+        let mut add = |policy: &mut Policy, service: &str| {
+            list.push(UriMapping {
+                pattern: format!("oidc://corp/{service}/*"),
+                app: service.parse().ok(),
+                may_write: true,
+                role: None,
+                is_choice: false,
+            });
+            let ca = ClientCa::new(Vec::new(), UriScheme::Mapped(list.clone().into()));
+            policy.apply(PolicyChange::AddClientCa(ca));
+        };
+        add(&mut policy, "pay");
+        let uri = ClientUri::parse("oidc://corp/pay/1").unwrap();
+        let caller = policy.callers_with(uri).next().unwrap();
+        for service in ["ops", "web"] {
+            add(&mut policy, service);
+            let searches = (0..3).filter(|_| policy.remapped(&caller).unwrap().is_some());
+            assert_eq!(searches.count(), 1);
+        }
     }
 }
