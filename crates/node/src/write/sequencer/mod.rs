@@ -33,7 +33,7 @@ use kedge_core::{
 use linger::Linger;
 use packing::Packing;
 pub(crate) use recall::{RecallJob, Recalled};
-use tally::Tally;
+use tally::{FAR, Tally, spans_regions};
 use weight::Weight;
 use window::Window;
 pub(crate) use window::{MAX_FLIGHT_BLOCKS, MAX_FLIGHT_BYTES};
@@ -333,6 +333,10 @@ impl Sequencer {
         let height = self.draft.height();
         if height > self.anchoring.stored + 1 {
             spacing = spacing.max(BUSY_SPACING);
+        }
+        // Within a region, storing is mostly a sync, for whose end the next block would wait at every node.
+        if height > self.anchoring.stored && !spans_regions(cx) {
+            spacing = spacing.max(self.tally.quorum_wait().min(FAR));
         }
         self.linger.note(inbox.arrivals, cx.now);
         let is_work_due = inbox.has(self.term)
