@@ -116,6 +116,11 @@ impl Job {
         matches!(self.0, Work::Sync(..))
     }
 
+    /// Whether it is one of those whose results count only once all of them have ended.
+    pub fn is_part_of_a_sync(&self) -> bool {
+        matches!(self.0, Work::Sync(..) | Work::Note(_))
+    }
+
     /// Whether it reads the whole store, so that a simulation can make it take as long as a large one does.
     pub fn opens_store(&self) -> bool {
         matches!(self.0, Work::Open { .. })
