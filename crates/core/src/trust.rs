@@ -130,18 +130,23 @@ impl TrustRoot {
     ) -> Result<&'a AdminSet, NotEndorsed> {
         let mut admins = &self.admins;
         for next in successions {
-            if !Format::all().any(|it| admins.next_generation(it) == next.admins.generation) {
-                return Err(NotEndorsed::BrokenSuccession);
-            }
-            admins.check(&self.cluster(), &next.admins, &next.signatures)?;
-            let receipt = next.signatures.get(&self.registry);
-            // † Whoever adds the last signature has the set, also if it is never carried out.
-            if next.admins.awaits_order && !self.is_receipt(receipt, &next.admins) {
-                return Err(NotEndorsed::NeverInOffice);
-            }
+            self.check_change(admins, next)?;
             admins = &next.admins;
         }
         Ok(admins)
+    }
+
+    pub fn check_change(&self, admins: &AdminSet, next: &Succession) -> Result<(), NotEndorsed> {
+        if !Format::all().any(|it| admins.next_generation(it) == next.admins.generation) {
+            return Err(NotEndorsed::BrokenSuccession);
+        }
+        admins.check(&self.cluster(), &next.admins, &next.signatures)?;
+        let receipt = next.signatures.get(&self.registry);
+        // † Whoever adds the last signature has the set, also if it is never carried out.
+        if next.admins.awaits_order && !self.is_receipt(receipt, &next.admins) {
+            return Err(NotEndorsed::NeverInOffice);
+        }
+        Ok(())
     }
 
     pub fn is_receipt(&self, signature: Option<&Signature>, admins: &AdminSet) -> bool {

@@ -36,8 +36,8 @@ const LEAST_PLACE_BYTES: usize = 512;
 const PLACE_BYTES: u64 = 4096;
 const PLACES: [u64; 2] = [0, PLACE_BYTES];
 const KEYING_PLACE: u64 = 8192;
-/// A host can make the file as long as it likes.
-const MAX_KEYING_BYTES: u64 = 1 << 20;
+/// A host can make the file as long as it likes. This holds two copies, each with every change of admins.
+const MAX_KEYING_BYTES: u64 = 32 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Noted {

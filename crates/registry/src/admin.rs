@@ -5,6 +5,7 @@
 mod certify;
 mod delegates;
 mod grounds;
+mod line_start;
 mod logbook;
 mod loss;
 mod outlook;
@@ -38,6 +39,7 @@ use kedge_core::{
     view::View,
     witnesses::Witness,
 };
+pub use line_start::LineStart;
 pub use logbook::Logbook;
 pub use loss::{Loss, Missing};
 pub use outlook::{Footing, Outlook};
@@ -82,6 +84,9 @@ pub struct Session {
     pub successions: Vec<Succession>,
     #[serde(with = "kedge_core::format::since_6")]
     pub receipts: Receipts,
+    /// What comes before `successions`, and was [shown](Call::Show) earlier. A recovery then has the same line.
+    #[serde(with = "kedge_core::format::since_8")]
+    pub line_start: Option<LineStart>,
 }
 
 #[derive(Serialize)]
@@ -112,6 +117,7 @@ impl Session {
             signature: admin.signature(cluster, &SessionLink(link)),
             successions,
             receipts: Receipts::default(),
+            line_start: None,
         }
     }
 }
@@ -158,6 +164,8 @@ pub enum Call {
     AuditHeads,
     /// From format 8: one node's trail, with the keys of at most [`GENERATIONS_IN_A_CALL`]. Answered by [`Answer::AuditWith`].
     AuditOf(NodeId, Vec<u32>),
+    /// Only shows the session's line, for anyone. A registry that has forgotten format 8 takes it too.
+    Show,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -202,6 +210,8 @@ pub enum Answer {
     /// `None` if the deposit has no copy for this replica.
     AuditKey(Option<AuditKey>),
     Tenures(Tenures),
+    /// Whether the replica has the session's line. Any other call gets this only if it lacks the [start](LineStart).
+    HasLine(bool),
 }
 
 impl Answer {

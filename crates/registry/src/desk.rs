@@ -3,6 +3,7 @@
 mod delegates;
 mod deposits;
 mod later_roots;
+mod lines;
 mod papers;
 mod saved;
 mod shelf;
@@ -32,7 +33,7 @@ use crate::{
         Action, Answer, Call, Delegates, Denial, Footing, Loss, NOT_IN_OFFICE, OVERTAKEN, Obstacle,
         Order, Receipts, Recover, Reply, Request, Rosters, Session, Worded,
     },
-    candidate::{Lineage, MAX_SLOTS},
+    candidate::MAX_SLOTS,
     message::Errand,
     overlap,
     state::SignedOrder,
@@ -49,7 +50,6 @@ const RECOVERY_LAPSES_AFTER: Duration = Duration::from_secs(60);
 const MAX_CALLS: usize = 1024;
 /// Enough to create 30,000 apps, or to revoke 130,000 instances.
 const MAX_ORDER_BYTES: usize = 1 << 20;
-const MAX_SUCCESSIONS: usize = 256;
 
 const ON_PROBATION: &str = "the registry has restarted, and takes this order once a majority of key nodes store blocks again";
 const BEFORE_GENESIS: &str = "the registry has gone back to before the cluster's first start, and takes this order once `kedge recover` has begun";
@@ -62,6 +62,8 @@ pub(crate) struct Desk {
     pub remembered: Vec<Succession>,
     /// For those, verified too.
     pub receipts: Receipts,
+    /// Callers' lines of heirs, likewise. The newest is first.
+    shown: Vec<Vec<Succession>>,
     open_root: later_roots::Opener,
     keeper_key: Option<UnsealKey>,
     calls: Vec<OpenCall>,
@@ -122,6 +124,7 @@ impl Desk {
             challenge,
             remembered: Vec::new(),
             receipts: Receipts::default(),
+            shown: Vec::new(),
             open_root: Box::new(|_| None),
             keeper_key: None,
             calls: Vec::new(),
@@ -147,11 +150,26 @@ impl Pending {
 impl Registry {
     pub fn receive_admin(&mut self, clock: Clock, from: IncarnationId, request: Request) {
         self.read(clock);
-        let Request { id, session, call } = request;
+        let Request {
+            id,
+            mut session,
+            mut call,
+        } = request;
         if let Call::Successions = call {
             let known = [&self.desk.remembered, &self.state().view.policy.successions];
             let longest = known.into_iter().max_by_key(|it| it.len()).cloned();
             return self.reply(from, id, Answer::Successions(longest.unwrap_or_default()));
+        }
+        if !self.complete_lines(&mut session, &mut call) {
+            return self.reply(from, id, Answer::HasLine(false));
+        }
+        self.note_line(&session.successions);
+        if let Call::Show = call {
+            return self.reply(
+                from,
+                id,
+                Answer::HasLine(self.has_line(&session.successions)),
+            );
         }
         match self.take_call(from, &session, call) {
             Ok(_) if self.desk.calls.len() >= MAX_CALLS => {
@@ -197,7 +215,9 @@ impl Registry {
             Call::RootFor(platform) => return Ok(Wish::Root(platform)),
             Call::Saved(epoch) => return Ok(Wish::Saved(epoch)),
             Call::Receipt(release) => return Ok(Wish::Receipt(release)),
-            Call::Status | Call::Successions => return Ok(Wish::Status { is_whole: false }),
+            Call::Status | Call::Successions | Call::Show => {
+                return Ok(Wish::Status { is_whole: false });
+            }
             Call::WholeStatus => return Ok(Wish::Status { is_whole: true }),
             Call::Stands(footing) => return Ok(Wish::Stands(footing)),
             Call::Tenures => return Ok(Wish::Tenures),
@@ -220,7 +240,9 @@ impl Registry {
                 _ => return Err("only a recovery takes rosters".into()),
             },
         };
-        if wire::encode(&(&endorsed, &rosters)).len() > MAX_ORDER_BYTES {
+        if wire::encode(&(&endorsed.statement, &endorsed.signatures, &rosters)).len()
+            > MAX_ORDER_BYTES
+        {
             return Err("an order is at most 1 MiB: split it".into());
         }
         let view = &self.state().view;
@@ -271,9 +293,8 @@ impl Registry {
     /// Whether these lead from the admins that the log knows to a set that has this key.
     fn is_heir(&self, admin: &PublicKey, successions: &[Succession]) -> bool {
         (successions.last()).is_some_and(|it| it.admins.keys.contains(admin))
-            && successions.len() <= MAX_SUCCESSIONS
-            && Lineage::of(successions).is_current(&self.state().view.policy)
-            && self.trust.admins_after(successions).is_ok()
+            && self.state().view.policy.obeys(sets(successions))
+            && self.is_proven(successions)
     }
 
     /// The log may be lost or old, so only the challenge shows that the order is not a replay.

@@ -19,7 +19,7 @@ use kedge_core::{
 };
 use kedge_net::{Badge, BootKey, Connection, Endpoint, LinkError, MAX_FRAME_BYTES, Role};
 use kedge_registry::admin::{
-    Action, Answer, Call, Denial, Receipts, Reply, Request, Session, Worded,
+    Action, Answer, Call, Denial, LineStart, Receipts, Reply, Request, Session, Worded,
 };
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -33,8 +33,10 @@ use crate::{
 
 /// A replica answers within a second, and each other one that is asked would repeat its work.
 const ORDER_STAGGER: Duration = Duration::from_millis(1200);
-/// A request's id, and its session's key and signature.
-const ENVELOPE_BYTES: usize = 128;
+/// A request's id, and its session's key, signature and start of a line.
+const ENVELOPE_BYTES: usize = 192;
+/// Of a line that fits no request. A replica verifies each piece in one turn.
+const PIECE_BYTES: usize = 256 << 10;
 /// An idle link answers no pings, so the replica soon drops it.
 const IDLE_FOR: Duration = Duration::from_millis(800);
 
@@ -135,7 +137,7 @@ impl Admin {
             (Call::Order(_) | Call::Insist(_) | Call::Recover(..), Some(_)) => ORDER_STAGGER,
             _ => STAGGER,
         };
-        if !fits(&without_line(call.clone())) {
+        if !fits(&split_line(call.clone()).0) {
             return Ok(Answer::Refused(
                 "the order is over 1 MiB; split it into smaller ones".into(),
             ));
@@ -178,17 +180,18 @@ fn fits(parts: &impl Serialize) -> bool {
     wire::encode(parts).len() + ENVELOPE_BYTES <= STRANGER_MESSAGE_BYTES
 }
 
-/// A registry counts an order's signers among the admins that it knows. Only a recovery or a migration may bring its own.
-fn without_line(mut call: Call) -> Call {
-    if let Call::Order(order) | Call::Insist(order) = &mut call
-        && !matches!(
-            order.statement.action,
-            Action::Recover(_) | Action::RaiseFormat(_)
-        )
-    {
-        order.successions.clear();
-    }
-    call
+/// Takes an order's line out, and returns it if it counts. A registry counts an order's signers among the admins that it
+/// knows. Only a recovery or a migration may bring its own.
+fn split_line(mut call: Call) -> (Call, Option<Vec<Succession>>) {
+    let (Call::Order(order) | Call::Insist(order) | Call::Recover(order, _)) = &mut call else {
+        return (call, None);
+    };
+    let line = std::mem::take(&mut order.successions);
+    let counts = matches!(
+        order.statement.action,
+        Action::Recover(_) | Action::RaiseFormat(_)
+    );
+    (call, counts.then_some(line))
 }
 
 fn request(
@@ -196,7 +199,10 @@ fn request(
     mut session: Session,
     (line, receipts): (&[Succession], &Receipts),
 ) -> Request {
-    let call = without_line(call);
+    let call = match split_line(call.clone()) {
+        (bare, None) => bare,
+        (_, Some(_)) => call,
+    };
     // † The line grows for ever, and only a registry that has forgotten this admin needs it.
     if fits(&(&call, line, receipts)) {
         (session.successions, session.receipts) = (line.into(), receipts.clone());
@@ -206,6 +212,10 @@ fn request(
         session,
         call,
     }
+}
+
+fn is_no_admin(answer: &Answer) -> bool {
+    matches!(answer, Answer::Refused(it) if it.denial() == Some(Denial::NoAdmin))
 }
 
 fn no_admin() -> Answer {
@@ -233,19 +243,82 @@ impl Links {
         );
         let mut answer = no_admin();
         for line in &self.lines {
-            let request = request(call.clone(), link.session.clone(), (line, &self.receipts));
-            let request = wire::encode(&request);
-            self.sent.fetch_add(1, Relaxed);
-            link.connection.send(request.into()).await?;
-            let reply: Reply = wire::decode(&link.connection.receive(MAX_FRAME_BYTES).await?)?;
-            answer = reply.answer;
-            if !matches!(&answer, Answer::Refused(it) if it.denial() == Some(Denial::NoAdmin)) {
+            let Request {
+                session,
+                call: plain,
+                ..
+            } = request(call.clone(), link.session.clone(), (line, &self.receipts));
+            let mut has_lines = false;
+            if fits(&plain) {
+                has_lines = session.successions.len() == line.len();
+                answer = self.send(&mut link, session, plain).await?;
+            }
+            if !has_lines && is_no_admin(&answer) {
+                answer = self.send_after_line(&mut link, call.clone(), line).await?;
+            }
+            if !is_no_admin(&answer) {
                 break;
             }
         }
         link.used_at = Instant::now();
         self.idle.lock().entry(address).or_default().push(link);
         Ok((slot, answer))
+    }
+
+    async fn send(&self, link: &mut Link, session: Session, call: Call) -> Result<Answer> {
+        let request = wire::encode(&Request {
+            id: 0,
+            session,
+            call,
+        });
+        self.sent.fetch_add(1, Relaxed);
+        link.connection.send(request.into()).await?;
+        let reply: Reply = wire::decode(&link.connection.receive(MAX_FRAME_BYTES).await?)?;
+        Ok(reply.answer)
+    }
+
+    /// For a call that has no room for its line. It only names that, and shows it first if the replica lacks it.
+    async fn send_after_line(
+        &self,
+        link: &mut Link,
+        call: Call,
+        line: &[Succession],
+    ) -> Result<Answer> {
+        let (call, orders_line) = split_line(call);
+        let line = orders_line.as_deref().unwrap_or(line);
+        let mut session = link.session.clone();
+        session.line_start = Some(LineStart::of(line));
+        if fits(&(&call, &self.receipts)) {
+            session.receipts = self.receipts.clone();
+        }
+        let mut answer = self.send(link, session.clone(), call.clone()).await?;
+        if matches!(answer, Answer::HasLine(false)) && self.show(link, line).await? {
+            answer = self.send(link, session, call).await?;
+        }
+        Ok(match answer {
+            Answer::HasLine(_) => no_admin(),
+            answer => answer,
+        })
+    }
+
+    /// Returns whether the replica has taken it all.
+    async fn show(&self, link: &mut Link, line: &[Succession]) -> Result<bool> {
+        let mut shown = 0;
+        while shown < line.len() {
+            let (mut session, mut bytes) = (link.session.clone(), 0);
+            session.line_start = Some(LineStart::of(&line[..shown]));
+            while let Some(next) = line.get(shown).filter(|_| bytes < PIECE_BYTES) {
+                session.successions.push(next.clone());
+                (shown, bytes) = (shown + 1, bytes + wire::encode(next).len());
+            }
+            if !matches!(
+                self.send(link, session, Call::Show).await?,
+                Answer::HasLine(true)
+            ) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     async fn open(&self, address: &str) -> Result<Link> {

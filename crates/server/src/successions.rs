@@ -15,12 +15,13 @@ use kedge_registry::admin::{Answer, Call, Reply, Request, Session};
 
 use crate::{
     ask::{STAGGER, ask_each},
-    authority::MESSAGE_BYTES,
     vetting::Vetting,
 };
 
 /// Anyone can show evidence that asks for a fetch.
 const PAUSE: Duration = Duration::from_secs(1);
+/// 2,000 changes of the largest set, or 40,000 of three admins.
+const MAX_LINE_BYTES: usize = 16 << 20;
 
 /// For a server, whose links are tried again by themselves.
 pub(crate) async fn keep_fetching(vetting: Arc<Vetting>, replicas: Vec<String>) {
@@ -57,7 +58,7 @@ async fn ask(vetting: Arc<Vetting>, address: String, count: usize) -> Result<Vec
         call: Call::Successions,
     };
     connection.send(wire::encode(&request).into()).await?;
-    let reply: Reply = wire::decode(&connection.receive(MESSAGE_BYTES).await?)?;
+    let reply: Reply = wire::decode(&connection.receive(MAX_LINE_BYTES).await?)?;
     let Answer::Successions(mut successions) = reply.answer else {
         bail!("it answered another question");
     };

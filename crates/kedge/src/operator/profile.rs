@@ -64,6 +64,9 @@ impl Stored for AdminKey {
 #[derive(Serialize, Deserialize)]
 struct Successions(Vec<Succession>);
 
+/// Half of the largest profile that can be read. Only the logbook has a longer line.
+const MAX_LINE_BYTES: usize = 512 << 10;
+
 /// It follows the successions' block, which is all that release 0.6.0 reads.
 const RECEIPTS_BLOCK: &str = "-----BEGIN KEDGE RECEIPTS";
 
@@ -230,8 +233,10 @@ impl Operator {
         let (line, receipts) = (self.likeliest_line(&logbook), &logbook.receipts);
         if (line.clone(), receipts.clone()) != self.own_line()? {
             let text = Successions(line).to_text() + &receipts.to_text();
-            self.rewrite("successions", &text, "note the new admins in");
-            self.settings.successions = Some(text);
+            if text.len() <= MAX_LINE_BYTES {
+                self.rewrite("successions", &text, "note the new admins in");
+                self.settings.successions = Some(text);
+            }
         }
         Ok((logbook, is_saved))
     }

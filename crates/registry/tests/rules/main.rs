@@ -23,6 +23,7 @@ mod held_orders;
 mod joining;
 mod keepers;
 mod keeping;
+mod long_lines;
 mod losses;
 mod mappings;
 mod minimum;
