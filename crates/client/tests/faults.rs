@@ -438,14 +438,23 @@ async fn a_lease_from_a_new_branch_is_taken_only_if_that_has_what_the_client_wro
 async fn a_client_asks_about_a_new_branch_by_name_even_if_its_epoch_has_not_leapt() {
     let cluster = Cluster::start(&["a"]).await;
     let client = impatient(cluster.config());
-    until("it is served", async || client.ready().await.is_ok()).await;
-    for old in [0, 1] {
+    for (old, writes, earlier) in [(0, true, None), (1, false, Some(0)), (2, true, None)] {
         let leases = cluster.nodes[0].seen.lock().leases;
-        let renewed = async || cluster.nodes[0].seen.lock().leases > leases + 1;
+        let renewed = async || cluster.nodes[0].seen.lock().leases > leases;
         until("it renews", renewed).await;
+        if writes {
+            until("it writes", async || client.put("db", "new").await.is_ok()).await;
+        }
         cluster.state.lock().branch = old + 1;
-        let asked = || cluster.nodes[0].seen.lock().branches.last().map(|it| it.0);
-        until("it asks", async || asked() == Some(old)).await;
+        let told = || cluster.nodes[0].seen.lock().told.unwrap_or_default();
+        until("it asks", async || {
+            told().branch.map(|it| it.0) == Some(old)
+        })
+        .await;
+        assert_eq!(
+            told().earlier.and_then(|it| it.branch).map(|it| it.0),
+            earlier
+        );
     }
 }
 

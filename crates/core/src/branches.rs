@@ -149,6 +149,9 @@ pub struct Seen {
     /// Its lease's, if a member has [named it](crate::frames::Reply::Leased).
     #[serde(with = "since_8")]
     pub branch: Option<BranchId>,
+    /// Its last lease on the branch that gave it that version, if that was an earlier one.
+    #[serde(with = "since_8")]
+    pub earlier: Option<Extent>,
 }
 
 /// Oldest first, each the parent of the next.
@@ -442,6 +445,22 @@ impl Branches {
         let is_left_out = branch.is_some_and(|id| !self.lists(id));
         (is_left_out || later.first().is_some_and(|next| next.after.epoch < epoch))
             && !later.iter().any(Branch::is_recovery)
+    }
+
+    /// Whether a client with a lease of this epoch must not go on here.
+    pub fn is_behind(&self, epoch: u64, seen: &Seen) -> bool {
+        let lease = Extent {
+            epoch,
+            height: seen.height,
+            branch: seen.branch,
+        };
+        // A branch that has given it no new version need not be known here, if the one before it is.
+        let is_kept = |it: Extent| !self.has_forgotten(&it, seen.version);
+        let version = match seen.earlier.is_some_and(is_kept) {
+            true => 0,
+            false => seen.version,
+        };
+        self.has_forgotten(&lease, version) || self.has_lost_block(&lease)
     }
 
     /// † Whether a client that has seen this version, under this lease, knows of what this

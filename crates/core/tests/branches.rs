@@ -1,7 +1,7 @@
 //! What a client remembers, against the histories that a registry can have.
 
 use kedge_core::branches::{
-    Branch, BranchId, Branches, Cause, Extent, Kept, Mark, TermEnd, Version, Weighed,
+    Branch, BranchId, Branches, Cause, Extent, Kept, Mark, Seen, TermEnd, Version, Weighed,
 };
 
 const LEAP: u64 = 1 << 24;
@@ -225,4 +225,22 @@ fn a_recovery_keeps_the_clients_of_a_long_branch_however_old_its_last_block_or_t
     for held in [lease(5, 0), lease(end, 0), lease_on(0, end + end / 2)] {
         assert!(!recovered.has_forgotten(&held, 10) && recovered.has_forgotten(&held, 11));
     }
+}
+
+#[test]
+fn a_client_of_an_unknown_branch_goes_on_if_a_recovery_has_kept_all_that_an_earlier_one_gave_it() {
+    let is_behind = |cause, version, earlier: Option<u64>| {
+        let seen = Seen {
+            version,
+            height: 0,
+            branch: Some(BranchId(LEAP / 2)),
+            earlier: earlier.map(|it| lease_on(it, it + 1)),
+        };
+        history(&[(cause, 10)]).is_behind(LEAP / 2, &seen)
+    };
+    assert!(!is_behind(Cause::Recovery, 10, Some(0)));
+    assert!(is_behind(Cause::Recovery, 11, Some(0)) && is_behind(Cause::Recovery, 10, None));
+    assert!(is_behind(Cause::Recovery, 10, Some(LEAP / 4)));
+    // Its lease may have shown it orders that no recovery has weighed.
+    assert!(is_behind(Cause::ColdStart, 10, Some(0)));
 }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     beacon::Vouched,
-    branches::{BranchId, LEAPS, Seen, are_near},
+    branches::{BranchId, Extent, LEAPS, Seen, are_near},
     error::Code,
     format::Format,
     frames::{Reply, Request, RosterUpdate},
@@ -48,6 +48,8 @@ pub(super) struct Leaseholder {
     asked: Vec<(LinkId, Challenge)>,
     /// The highest version that this client has been given.
     seen: u64,
+    /// See [`Seen::earlier`].
+    earlier: Option<Extent>,
     /// Whether the next lease is from a new branch of the registry, which must have that version.
     is_in_doubt: bool,
     /// Whether a caller has been answered since the last lease.
@@ -75,6 +77,7 @@ impl Leaseholder {
             began: now,
             asked: Vec::new(),
             seen: 0,
+            earlier: None,
             is_in_doubt: false,
             was_used: false,
             trouble: None,
@@ -161,6 +164,8 @@ impl Leaseholder {
 
     pub fn note(&mut self, reply: &Reply<'_>) {
         let version = version_in(reply);
+        // † Only the present branch can vouch for a higher one.
+        self.earlier.take_if(|_| version > Some(self.seen));
         self.seen = self.seen.max(version.unwrap_or(0));
         self.was_used |= version.is_some() || matches!(reply, Reply::Keys(_) | Reply::Found(_));
     }
@@ -185,6 +190,7 @@ impl Leaseholder {
             version: self.seen,
             height: self.confirmed_height().unwrap_or(0),
             branch: self.branch,
+            earlier: self.earlier,
         });
         let signer = self.trust.signer;
         Request::Lease {
@@ -257,13 +263,20 @@ impl Leaseholder {
             wait = until_just_before_a_beat(unix_ms().unwrap_or(0), wait);
         }
         self.renew_at = Some(now + wait);
+        if let branch @ Some(_) = self.branch.take_if(|_| self.is_in_doubt) {
+            let (epoch, height) = (self.epoch(), self.height());
+            self.earlier.get_or_insert(Extent {
+                epoch,
+                height,
+                branch,
+            });
+        }
         self.held = Some(Held {
             terms,
             roster: roster.clone(),
             ends: made + LEASE_LIFETIME,
         });
         self.asked.clear();
-        self.branch.take_if(|_| self.is_in_doubt);
         (self.trouble, self.is_in_doubt) = (None, false);
         self.check();
         Ok(Some(roster))

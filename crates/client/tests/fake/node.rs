@@ -87,8 +87,8 @@ pub struct Seen {
     /// The time that the last of those told, if it was a read.
     pub clock_ms: Option<u64>,
     pub leases: usize,
-    /// Each that the client has asked about.
-    pub branches: Vec<BranchId>,
+    /// With the client's last question about a new branch.
+    pub told: Option<kedge_core::branches::Seen>,
     pub dials: usize,
     /// The connections of so many first dials pass nothing any more.
     pub forgotten: usize,
@@ -301,7 +301,7 @@ impl Node {
             Request::Lease { seen: told, .. } => {
                 let mut seen = self.seen.lock();
                 seen.leases += 1;
-                seen.branches.extend(told.and_then(|it| it.branch));
+                seen.told = told.or(seen.told);
             }
             Request::Cancel => self.seen.lock().requests += 1,
             _ => {

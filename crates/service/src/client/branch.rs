@@ -2,7 +2,7 @@
 //! A [branch](kedge_core::branches) is the registry's history from one cold start to the next.
 
 use kedge_core::{
-    branches::{Branches, Extent, Seen},
+    branches::Seen,
     error::{Code, Error},
     query::Found,
 };
@@ -51,14 +51,7 @@ impl Client {
         let view = standing.view.as_ref().filter(|_| call.lease > 0);
         let why = "the cluster is behind what this client has seen: its disks have been rolled back. \
                    Bring back newer ones, or restart this client to accept that";
-        let lease = Extent {
-            epoch: call.lease,
-            height: seen.height,
-            branch: seen.branch,
-        };
-        let is_behind =
-            |it: &Branches| it.has_forgotten(&lease, seen.version) || it.has_lost_block(&lease);
-        match view.is_some_and(|it| is_behind(&it.branches)) {
+        match view.is_some_and(|it| it.branches.is_behind(call.lease, &seen)) {
             true => Err(Error::new(Code::Unavailable, why)),
             false => Ok(()),
         }

@@ -187,7 +187,6 @@ fn a_client_that_lost_nothing_goes_on_if_one_node_remembers_its_branch() -> Chec
 }
 
 #[test]
-#[should_panic(expected = "the client must restart")]
-fn known_issue_a_client_that_lost_nothing_stays_out_if_no_server_remembers_its_branch() {
-    recover_with_every_write("eee bbb").unwrap();
+fn a_client_that_lost_nothing_goes_on_although_no_server_remembers_its_branch() -> Checked {
+    recover_with_every_write("eee bbb")
 }
