@@ -163,9 +163,9 @@ impl Question {
 
 #[cfg(test)]
 mod tests {
-    use kedge_core::{attest, ids::Hash};
+    use kedge_core::{attest, ids::Hash, trust::Succession};
     use kedge_net::{Charge, Inbox, Network, Peer};
-    use kedge_testkit::keys::{Keys, seed};
+    use kedge_testkit::keys::{Keys, key, seed};
     use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
 
     use super::*;
@@ -180,18 +180,42 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn an_attestation_for_another_nonce_is_refused() {
-        let keys = Keys::new(3, &mut rand::rng());
+    fn boot(keys: &Keys) -> Boot {
         let credential = keys.credential(seed("node", 0), "a", attest::Role::Node);
-        let boot = Boot {
+        Boot {
             has_issuer: false,
             root: Arc::new(keys.trust.clone()),
             platform: credential.certificate.unverified().clone(),
             enclave: keys.enclave(&credential, &keys.release(Hash::default())),
             tls_key: BootKey::generate(),
             unseal_key: UnsealKey::from_seed(&fresh_seed()),
-        };
+        }
+    }
+
+    /// See docs/reference/known-issues.md.
+    #[test]
+    #[should_panic(expected = "no authority reads it")]
+    fn known_issue_new_papers_outgrow_a_message() {
+        let mut keys = Keys::new(3, &mut rand::rng());
+        let (mut admins, heirs) = (
+            keys.trust.admins.clone(),
+            Vec::from_iter((0..64).map(|it| key("heir", it))),
+        );
+        (admins.keys, admins.threshold) = (heirs.iter().map(|it| it.public()).collect(), 1);
+        for _ in 0..130 {
+            admins.generation = admins.next_generation(keys.trust.charter.format);
+            let (admins, signatures) = (admins.clone(), keys.endorse(admins.clone()).signatures);
+            keys.successions.push(Succession { admins, signatures });
+            keys.admins = heirs[..1].to_vec();
+        }
+        let evidence = wire::encode(&boot(&keys).evidence(Nonce::default()));
+        assert!(evidence.len() <= MESSAGE_BYTES, "no authority reads it");
+    }
+
+    #[tokio::test]
+    async fn an_attestation_for_another_nonce_is_refused() {
+        let keys = Keys::new(3, &mut rand::rng());
+        let boot = boot(&keys);
         let (first, second) = (Nonce([1; 16]), Nonce([2; 16]));
         let recorded: Ruling = Ok(keys.attest(&boot.enclave, boot.tls_key.id(), first));
 
