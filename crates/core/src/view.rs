@@ -22,8 +22,8 @@ use crate::{
 
 /// With members in this many regions, those that store a block must span two.
 pub const SPANNED_FROM: usize = 3;
-/// A node that is forgotten can only make a recovery wait.
-const MAX_VACATED: usize = 256;
+/// A node that is forgotten can only make a recovery wait, or an export vaguer.
+pub const MAX_VACATED: usize = 256;
 
 /// Cheap to clone. Waiting nodes have no slot.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

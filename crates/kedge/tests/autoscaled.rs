@@ -430,9 +430,11 @@ fn export_after_an_emptied_registry(order: &str) -> (Cluster, String, Vec<Value>
 }
 
 #[test]
-#[should_panic(expected = "the export passes for whole")]
-fn known_issue_an_emptied_registry_forgets_a_removed_nodes_trail() {
-    export_after_an_emptied_registry("remove");
+fn a_removed_nodes_trail_that_an_emptied_registry_has_forgotten_is_one_gap() {
+    let (cluster, removed, mut lines) = export_after_an_emptied_registry("remove");
+    export(&cluster, &mut lines);
+    let gaps = nodes_of(&lines, "gap");
+    assert_eq!(gaps.iter().filter(|it| ***it == removed).count(), 1);
 }
 
 #[test]

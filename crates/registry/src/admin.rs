@@ -53,7 +53,7 @@ pub use status::{
     AuthorityStatus, Margin, NodeStatus, Outsider, Removal, ReplicaProcess, ReplicaStatus, Status,
     WitnessReport, WitnessStatus,
 };
-pub use tenures::{Tenure, TenureEnd, Tenures};
+pub use tenures::{Leavers, Tenure, TenureEnd, Tenures};
 pub(crate) use terms::{Delegates, When};
 pub use worded::Worded;
 
@@ -166,6 +166,8 @@ pub enum Call {
     AuditOf(NodeId, Vec<u32>),
     /// Only shows the session's line, for anyone. A registry that has forgotten format 8 takes it too.
     Show,
+    /// From format 8.
+    Leavers,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -212,6 +214,7 @@ pub enum Answer {
     Tenures(Tenures),
     /// Whether the replica has the session's line. Any other call gets this only if it lacks the [start](LineStart).
     HasLine(bool),
+    Leavers(Leavers),
 }
 
 impl Answer {

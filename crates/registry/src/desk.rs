@@ -93,6 +93,7 @@ enum Wish {
     /// Through this number.
     Actions(u64),
     Tenures,
+    Leavers,
     Audit(trails::Wanted),
     OpenDeposit(Box<Signed<Deposit>>),
     Admits(Box<Caller>),
@@ -221,6 +222,7 @@ impl Registry {
             Call::WholeStatus => return Ok(Wish::Status { is_whole: true }),
             Call::Stands(footing) => return Ok(Wish::Stands(footing)),
             Call::Tenures => return Ok(Wish::Tenures),
+            Call::Leavers => return Ok(Wish::Leavers),
             Call::Actions => return Ok(Wish::Actions(u64::MAX)),
             Call::ActionsThrough(last) => return Ok(Wish::Actions(last)),
             Call::Admits(caller) => return Ok(Wish::Admits(caller)),
@@ -438,6 +440,7 @@ impl Registry {
                 Some(Answer::Members(self.members(&call.session.admin).into()))
             }
             Wish::Actions(last) if is_confirmed && !is_late => self.records_through(*last),
+            Wish::Leavers if is_confirmed => Some(Answer::Leavers(self.state().leavers())),
             Wish::Tenures if is_confirmed => Some(Answer::Tenures(self.state().tenures())),
             Wish::Admits(caller) if is_confirmed => {
                 let barred = self.state().view.policy.authorize(caller, 0).err();
@@ -471,7 +474,11 @@ impl Registry {
                     && !it.is_on_its_way
                     && state.record_of(&it.hash).is_none()
             }
-            Wish::Audit(_) | Wish::OpenDeposit(_) | Wish::Actions(_) | Wish::Tenures => {
+            Wish::Audit(_)
+            | Wish::OpenDeposit(_)
+            | Wish::Actions(_)
+            | Wish::Tenures
+            | Wish::Leavers => {
                 !policy.admins.keys.contains(key) && !policy.custody.has(key, &Duty::Audit)
             }
             _ => false,
@@ -516,9 +523,11 @@ impl Registry {
             // Its signers are judged, and it may be what has removed its caller.
             Wish::Order(_) | Wish::Saved(_) => return true,
             Wish::Members => Call::Members,
-            Wish::Audit(_) | Wish::OpenDeposit(_) | Wish::Actions(_) | Wish::Tenures => {
-                Call::Actions
-            }
+            Wish::Audit(_)
+            | Wish::OpenDeposit(_)
+            | Wish::Actions(_)
+            | Wish::Tenures
+            | Wish::Leavers => Call::Actions,
             _ => Call::Status,
         };
         self.is_admin(call.from, &call.session)

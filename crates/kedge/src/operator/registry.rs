@@ -22,8 +22,8 @@ use kedge_core::{
     trust::{Endorsed, Succession, TrustRoot},
 };
 use kedge_registry::admin::{
-    Action, ActionRecord, Answer, Call, Denial, Footing, Member, Members, Obstacle, Order, Outlook,
-    Receipts, Status, Tenures, Trail,
+    Action, ActionRecord, Answer, Call, Denial, Footing, Leavers, Member, Members, Obstacle, Order,
+    Outlook, Receipts, Status, Tenures, Trail,
 };
 use kedge_registry::held::{HELD, is_held};
 use kedge_server::{
@@ -228,6 +228,14 @@ impl Registry {
     pub fn tenures(&self) -> Result<Tenures> {
         match self.settled(Call::Tenures)? {
             Answer::Tenures(tenures) => Ok(tenures),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// From format 8.
+    pub fn leavers(&self) -> Result<Leavers> {
+        match self.settled(Call::Leavers)? {
+            Answer::Leavers(leavers) => Ok(leavers),
             other => Err(unexpected(other)),
         }
     }

@@ -1,5 +1,7 @@
 //! Which machines have held the master secret.
 
+use std::collections::BTreeSet;
+
 use kedge_core::ids::{NodeId, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +11,14 @@ pub struct Tenures {
     pub list: Vec<Tenure>,
     /// How many that ended earlier are left out.
     pub forgotten: u64,
+}
+
+/// The nodes that left in a history which the registry had lost, and of which a recovery has learnt.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leavers {
+    pub nodes: BTreeSet<NodeId>,
+    /// A view names only the last few.
+    pub may_lack_some: bool,
 }
 
 /// A time in which a key node had a slot, and so a right to the secret. Its restarts don't end that.

@@ -32,6 +32,7 @@ impl Registry {
             | Call::OpenDeposit(_)
             | Call::Actions
             | Call::ActionsThrough(_)
+            | Call::Leavers
             | Call::Tenures => custody.has(key, &Duty::Audit),
             Call::Order(order) => order
                 .statement

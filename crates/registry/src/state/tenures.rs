@@ -10,12 +10,12 @@ use std::{
 use kedge_core::{
     format::Format,
     ids::{NodeId, PublicKey},
-    view::Slot,
+    view::{MAX_VACATED, Slot},
 };
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::admin::{Tenure, TenureEnd, Tenures};
+use crate::admin::{Leavers, Tenure, TenureEnd, Tenures};
 
 /// Under 1 MB, and about as many nodes as the audit heads have room for.
 const MAX_PAST: usize = 4096;
@@ -25,6 +25,8 @@ pub(super) struct Holders {
     present: BTreeMap<NodeId, Tenure>,
     past: Arc<VecDeque<Tenure>>,
     forgotten: u64,
+    #[serde(with = "kedge_core::format::since_8")]
+    leavers: Leavers,
 }
 
 impl State {
@@ -33,6 +35,30 @@ impl State {
         Tenures {
             list: past.iter().chain(present.values()).cloned().collect(),
             forgotten: self.holders.forgotten,
+        }
+    }
+
+    pub fn leavers(&self) -> Leavers {
+        self.holders.leavers.clone()
+    }
+
+    /// While a recovery has adopted a view. Later leavers will push these out of that.
+    fn note_leavers(&mut self) {
+        let Some(recovery) = self
+            .recovery
+            .as_ref()
+            .filter(|_| self.view.format >= Format::V8)
+        else {
+            return;
+        };
+        let (vacated, leavers) = (&self.view.vacated, &mut self.holders.leavers);
+        let is_news = |it: &&(NodeId, u64)| !recovery.own_view.vacated.contains(it);
+        let is_cut_short =
+            vacated.len() == MAX_VACATED && vacated.first().as_ref().is_some_and(is_news);
+        (leavers.nodes).extend(vacated.iter().filter(is_news).map(|it| it.0));
+        leavers.may_lack_some |= is_cut_short || leavers.nodes.len() > MAX_PAST;
+        while leavers.nodes.len() > MAX_PAST {
+            leavers.nodes.pop_first();
         }
     }
 
@@ -47,6 +73,7 @@ impl State {
 
     /// It goes by the view, which a recovery can replace whole.
     pub(super) fn settle_tenures(&mut self) {
+        self.note_leavers();
         if self.view.format < Format::V7 || self.time_ms == 0 {
             return;
         }

@@ -23,7 +23,7 @@ use kedge_core::{
     format::Format,
     ids::{NodeId, Nonce},
 };
-use kedge_registry::admin::{Member, Members, Trail};
+use kedge_registry::admin::{Leavers, Member, Members, Trail};
 use kedge_server::files;
 use rustix::{fs::FileType, io::Errno};
 use serde_json::{Value, json};
@@ -97,6 +97,7 @@ impl Export {
         }
         let registry = Registry::connect(operator)?;
         let members = registry.members()?;
+        let earlier = run.cursor.branches.clone();
         run.follow(&members.branches)?;
         run.actions(&registry)?;
         let mut silent = BTreeSet::new();
@@ -116,6 +117,13 @@ impl Export {
         let written_by = Instant::now() + DISK_PATIENCE;
         let since_ms = std::mem::replace(&mut run.since_ms, first_since.unwrap_or(0));
         run.forgotten_trails(&registry, &members, &trails)?;
+        if members.format >= Format::V8 {
+            let leavers = registry.leavers()?;
+            // A steward that is silent may have theirs.
+            let all = fetcher.has_heard_all().then_some(&trails[..]);
+            run.forgotten_leavers(&leavers, (&members, &earlier), all)?;
+            remembered.extend(leavers.nodes);
+        }
         for trail in &trails {
             let place = run.cursor.trails.entry(trail.node).or_default();
             place.since_ms = first_since.map(|it| it.min(members.time_ms));
@@ -434,6 +442,35 @@ impl Run {
                 .any(|it| it.description.contains(&node.to_string()));
             if !is_seen && recovered_ms >= self.since_ms {
                 let why = "it is revoked, and since a recovery the registry knows nothing of its trail; read its files with `kedge audit find`";
+                self.gap(json!({"node": node, "detail": why}))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The same for those that left in another way. `earlier` are the last export's branches.
+    fn forgotten_leavers(
+        &mut self,
+        leavers: &Leavers,
+        (members, earlier): (&Members, &Branches),
+        trails: Option<&[Trail]>,
+    ) -> Result<()> {
+        let last = members.branches.0.iter().rfind(|it| it.is_recovery());
+        let Some(last) = last.filter(|it| it.began_ms >= self.since_ms) else {
+            return Ok(());
+        };
+        if leavers.may_lack_some && !earlier.0.contains(last) {
+            self.gap(json!({"detail": "since a recovery the registry does not know all the nodes that have left, so their trails may be missing"}))?;
+        }
+        let Some(known) = trails.map(|all| BTreeSet::from_iter(all.iter().map(|it| it.node)))
+        else {
+            return Ok(());
+        };
+        for node in leavers.nodes.difference(&known) {
+            let ended_ms = &mut self.cursor.trails.entry(*node).or_default().ended_ms;
+            if ended_ms.is_none() {
+                *ended_ms = Some(last.began_ms);
+                let why = "it has left, and since a recovery the registry knows nothing of its trail; read its files with `kedge audit find`";
                 self.gap(json!({"node": node, "detail": why}))?;
             }
         }
