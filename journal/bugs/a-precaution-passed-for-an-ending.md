@@ -14,7 +14,17 @@
 
 **Fix.** A restore notes which CAs it has barred, and which keys it has left out. The next one first undoes both, and then weighs the old cluster's listing against its own backup. Any later order on that CA ends the note. Retirements and their undoing have dates.
 
-A test of all 1,000 histories of three orders compares the two restores with a direct one. It found a hole in the other direction: if Monday had the CA revoked, a key that was withdrawn after Tuesday came back. That is mended, and so is a revocation that was undone and repeated.
+A test of all 1,728 histories of three orders compares the two restores with a direct one. It found a hole in the other direction: if Monday had the CA revoked, a key that was withdrawn after Tuesday came back. That is mended, and so is a revocation that was undone and repeated.
+
+A second model tester then broke this form on real processes:
+
+| Find | Fix |
+|---|---|
+| A keeper published the restored cluster's own keys, to withdraw one that only Tuesday had. That changed nothing, so the key came back | A restored cluster notes each keeper's first word, and a restore dates the keys by it. That also holds if the old cluster never answered |
+| A client that was revoked, restored and revoked again came back | A restore takes the later date of a revocation that it has already |
+| `ca revoke NAME` refused a barred CA, so admins could not make that a revocation | It takes the name, and the second restore lists each CA that it trusts again |
+| A CA that was barred for its keys lost the narrowing of its mappings | Any barred listing of a later cluster counts whole |
+| A restore that had retired its only generation could not undo that | `secret restore` takes the newest too |
 
 | Not taken | Because |
 |---|---|
@@ -22,7 +32,7 @@ A test of all 1,000 histories of three orders compares the two restores with a d
 | Not raising the keys' date | The same, and a keeper's held copy could bring those keys back |
 | Keeping the old cluster's whole policy in the new one | It would double the view for good |
 
-**What is left.** The first restore can't pass on the end of a mapping that its own backup lacked. The second says that it can't know all.
+**What is left.** The first restore can't pass on the end of a mapping, or of a CA's key, if its own backup lacked that mapping or that CA. The second says that it can't know all.
 
 **Cost.** Three fields and one change of format 8. A retirement from before the raise has no date, and is always taken.
 

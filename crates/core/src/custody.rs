@@ -83,8 +83,8 @@ pub struct Custody {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Barred {
     pub word: Standing,
-    /// If so, its revoked listing is the later cluster's.
-    pub is_for_mappings: bool,
+    /// Whether its revoked listing is that of a cluster which was later than the backup.
+    pub has_later_listing: bool,
 }
 
 /// The policy that a restore began with.

@@ -155,6 +155,15 @@ impl RevokedClients {
         (self.get(id)).is_some_and(|it| is_never_restored || it.at > other.restored_at)
     }
 
+    /// Of those that `other` has revoked again. A backup from in between may have restored them.
+    pub(super) fn take_dates(&mut self, other: &Self) {
+        for Entry { id, at, .. } in other.entries() {
+            if let Some(own) = self.get(id).filter(|it| it.at < at) {
+                self.add(Entry { at, ..own });
+            }
+        }
+    }
+
     /// Bars what the lapsed entries of `other` did, and says whether that is more.
     pub(super) fn take_lapses(&mut self, other: &Self) -> bool {
         let is_more = other.lapsed > self.lapsed;

@@ -28,6 +28,12 @@ enum Age {
     Unknown,
 }
 
+impl Age {
+    fn of(is_later: bool) -> Self {
+        if is_later { Self::Later } else { Self::Unknown }
+    }
+}
+
 impl Policy {
     /// † Cuts off the clients that `later` has cut off, and says which. An outline has no revoked instances to take.
     pub fn cut_off_as(&mut self, later: &Self, at: Moment) -> Vec<String> {
@@ -40,8 +46,8 @@ impl Policy {
     }
 
     fn narrow_as(&mut self, other: &Self, age: Age, at: Moment) -> Vec<String> {
-        let (other, remapped) = &other.without_precautions(self, age);
-        let has_later_listing = |hash: &Hash| age == Age::Later || remapped.contains(hash);
+        let (other, later) = &other.without_precautions(self, age);
+        let has_later_listing = |hash: &Hash| age == Age::Later || later.contains(hash);
         // With no `..`, so that a new kind of right is not forgotten here.
         let Self {
             apps,
@@ -67,7 +73,7 @@ impl Policy {
         } = other;
         let mut taken = self.retire_roots_as(other, age);
         taken.extend(self.end_renewals_as(other, age));
-        taken.extend(self.narrow_cas_as(other, age));
+        taken.extend(self.narrow_cas_as(other, has_later_listing));
         // An app that is made again under its name has the same keys and clients.
         for (name, _) in apps.iter().filter(|it| it.1.revoked) {
             if !self.apps.contains_key(name) {
@@ -80,16 +86,22 @@ impl Policy {
             taken.extend(self.narrow_apps_as(other));
             taken.extend(self.narrow_vault_port_as(other));
         }
-        taken.extend(self.bar_newer_cas(other, at));
+        taken.extend(self.bar_newer_cas(other, has_later_listing, at));
         taken.extend(self.retire_as(other, age, at));
-        taken.extend(self.revoke_as(other, age, at));
+        taken.extend(self.revoke_as(other, age, has_later_listing, at));
         taken.extend(self.revoke_clients_as(other, age, at));
         self.update_revoked_cas(other, has_later_listing);
         taken.extend(self.custody.edit().dismiss_as(custody, age));
         taken
     }
 
-    fn revoke_as(&mut self, other: &Self, age: Age, at: Moment) -> Vec<String> {
+    fn revoke_as(
+        &mut self,
+        other: &Self,
+        age: Age,
+        is_later: impl Fn(&Hash) -> bool,
+        at: Moment,
+    ) -> Vec<String> {
         let apps = self.apps.iter().filter(|(name, app)| {
             !app.revoked && other.apps.get(*name).is_some_and(|it| it.revoked)
         });
@@ -104,7 +116,7 @@ impl Policy {
         let keyless = self.client_cas.iter().filter(|(hash, own)| {
             let theirs = other.client_cas.get(hash).and_then(|it| it.named.as_ref());
             own.named.as_ref().zip(theirs).is_some_and(|(own, it)| {
-                it.has_newer_keys(own, age)
+                it.has_newer_keys(own, Age::of(is_later(hash)))
                     && !own.anchors.keys().any(|id| it.anchors.contains_key(id))
             })
         });
@@ -130,7 +142,7 @@ impl Policy {
         }
         for hash in keyless {
             taken.push(Subject::ClientCa(hash).to_string());
-            self.bar(hash, at, false);
+            self.bar(hash, at, is_later(&hash));
         }
         taken
     }
@@ -148,6 +160,7 @@ impl Policy {
                 let never = Some(Expiry::NEVER);
                 self.apply(PolicyChange::Clients(scope, ids, at, never, None));
             }
+            self.revoked_clients.edit(scope).take_dates(theirs);
             if self.revoked_clients.edit(scope).take_lapses(theirs) {
                 taken.push(format!("the pruned ones of {}", other.clients_in(scope)));
             }
@@ -217,7 +230,12 @@ impl Policy {
     }
 
     /// Only a listing keeps a revoked intermediate's clients from its root, and an issuer's from its other names.
-    fn bar_newer_cas(&mut self, later: &Self, at: Moment) -> Vec<String> {
+    fn bar_newer_cas(
+        &mut self,
+        later: &Self,
+        is_later: impl Fn(&Hash) -> bool,
+        at: Moment,
+    ) -> Vec<String> {
         let twins = later.client_cas.iter().filter(|(_, ca)| {
             (ca.named.as_ref()).is_some_and(|it| it.twins.len() + it.presumed_twins.len() > 0)
         });
@@ -232,7 +250,7 @@ impl Policy {
                         subject,
                         Standing { at, revoked: true },
                     )),
-                    false => self.bar(*hash, at, false),
+                    false => self.bar(*hash, at, is_later(hash)),
                 }
             }
         }
@@ -240,12 +258,13 @@ impl Policy {
     }
 
     /// Drops withdrawn keys and keepers.
-    fn narrow_cas_as(&mut self, other: &Self, age: Age) -> Vec<String> {
+    fn narrow_cas_as(&mut self, other: &Self, is_later: impl Fn(&Hash) -> bool) -> Vec<String> {
         let mut taken = Vec::new();
         for (hash, theirs) in &other.client_cas {
             if let Some((own, theirs)) = self.client_cas.get_mut(hash).zip(theirs.named.as_ref())
                 && let Some(own) = &mut Arc::make_mut(own).named
             {
+                let age = Age::of(is_later(hash));
                 let has_newer_keys = theirs.has_newer_keys(own, age);
                 taken.extend(own.narrow_as(theirs, age));
                 if has_newer_keys {

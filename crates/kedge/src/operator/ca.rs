@@ -134,7 +134,12 @@ impl Command {
             }
             Self::Revoke { id, only } => {
                 let status = Registry::connect(operator)?.status(operator)?;
-                let id = find(&status.view.policy.client_cas, &id)?;
+                let policy = &status.view.policy;
+                let mut barred = policy.revoked_cas.clone();
+                barred.retain(|it, _| policy.is_barred(it));
+                // A later restore may lift a precaution, unless the admins make it a revocation.
+                let id = find(&policy.client_cas, &id)
+                    .or_else(|why| find(&barred, &id).map_err(|_| why))?;
                 let action = Action::Revoke(Revocation::ClientCa(id));
                 if let Some(why) = other_way_in(&status.view.policy, &id).filter(|_| !only) {
                     bail!(

@@ -12,7 +12,32 @@ use crate::{
 };
 
 impl Policy {
-    pub(super) fn bar(&mut self, hash: Hash, at: Moment, is_for_mappings: bool) {
+    /// Whether a restore has revoked it as a precaution.
+    pub fn is_barred(&self, ca: &Hash) -> bool {
+        let word = self.standings.get(&Subject::ClientCa(*ca));
+        // † Any later word on it is the admins' own.
+        (self.custody.barred.get(ca)).is_some_and(|it| word == Some(&it.word))
+    }
+
+    /// For a restored cluster, whose keepers' first word may withdraw what only a later backup has. So that word is noted
+    /// even if it changes no key, and the keys are dated by the last one that was.
+    pub fn await_keepers(&mut self) {
+        for ca in (self.client_cas.values_mut()).chain(self.revoked_cas.values_mut()) {
+            if ca.named.iter().any(|it| it.bond.is_some())
+                && let Some(Named {
+                    as_of_ms,
+                    bond: Some(bond),
+                    ..
+                }) = Arc::make_mut(ca).named.as_deref_mut()
+                && !std::mem::replace(&mut bond.history.is_unconfirmed, true)
+            {
+                // † The same keys, published later, withdraw all others.
+                *as_of_ms = bond.history.dates.current_ms.max(*as_of_ms);
+            }
+        }
+    }
+
+    pub(super) fn bar(&mut self, hash: Hash, at: Moment, has_later_listing: bool) {
         let (subject, revoked) = (Subject::ClientCa(hash), true);
         self.apply(PolicyChange::Standing(
             subject.clone(),
@@ -20,7 +45,7 @@ impl Policy {
         ));
         let barred = Barred {
             word: self.standings[&subject],
-            is_for_mappings,
+            has_later_listing,
         };
         self.custody.edit().barred.insert(hash, barred);
     }
@@ -39,17 +64,17 @@ impl Policy {
         };
     }
 
-    /// As its own restore had found the CAs, and those whose mappings were then later than this backup's.
+    /// As its own restore had found the CAs, and those whose listings were then later than this backup's.
     pub(super) fn without_precautions(&self, backup: &Self, age: Age) -> (Self, BTreeSet<Hash>) {
-        let (mut found, mut remapped) = (self.clone(), BTreeSet::new());
+        let (mut found, mut later) = (self.clone(), BTreeSet::new());
+        found.await_keepers();
         for (hash, barred) in &self.custody.barred {
             let subject = Subject::ClientCa(*hash);
-            // † Any later word on it is the admins' own.
-            if self.standings.get(&subject) == Some(&barred.word) {
+            if self.is_barred(hash) {
                 (found.client_cas).extend(found.revoked_cas.remove_entry(hash));
                 found.standings.edit().remove(&subject);
                 let is_news = backup.standings.get(&subject) < Some(&barred.word);
-                remapped.extend((barred.is_for_mappings && is_news).then_some(*hash));
+                later.extend((barred.has_later_listing && is_news).then_some(*hash));
             }
         }
         for hash in backup.client_cas.keys().filter(|_| age == Age::Unknown) {
@@ -68,6 +93,6 @@ impl Policy {
                 named.anchors.extend(keys.clone());
             }
         }
-        (found, remapped)
+        (found, later)
     }
 }

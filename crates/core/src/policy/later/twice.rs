@@ -5,8 +5,8 @@ use crate::{
     generations::GenerationChange,
     ids::{AppName, Hash},
     policy::{
-        ClientCa, ClientId, Moment, Named, Policy, PolicyChange, Quota, Standing, Subject,
-        UriMapping,
+        Bond, ClientCa, ClientId, CopyDates, Expiry, Moment, Named, Policy, PolicyChange, Quota,
+        Standing, Subject, UriMapping, UriScheme,
     },
     trust::TrustRoot,
 };
@@ -17,11 +17,12 @@ enum Order {
     List(&'static [u8], &'static str),
     Revoke(bool),
     Retire(bool),
+    RevokeClient(bool),
 }
 
 use Order::*;
 
-const ORDERS: [Order; 10] = [
+const ORDERS: [Order; 12] = [
     List(&[1], "a"),
     List(&[2], "a"),
     List(&[1, 2], "a"),
@@ -32,6 +33,8 @@ const ORDERS: [Order; 10] = [
     Revoke(false),
     Retire(true),
     Retire(false),
+    RevokeClient(true),
+    RevokeClient(false),
 ];
 
 fn pay() -> AppName {
@@ -81,6 +84,10 @@ fn after(policy: &Policy, order: Order, day: u64) -> Policy {
             (is_revoked.then(|| word(false)).into_iter().chain([ca])).collect()
         }
         Revoke(revoked) => vec![word(revoked)],
+        RevokeClient(revoked) => {
+            let expiry = revoked.then_some(Expiry::NEVER);
+            Policy::client_changes(pay().id(), ["thief"], Moment::of(time_ms), expiry).collect()
+        }
         Retire(is_retired) => [
             GenerationChange::Retire(pay(), 0, is_retired),
             GenerationChange::Date(pay(), 0, time_ms),
@@ -98,17 +105,22 @@ fn first() -> Policy {
     after(&policy, ORDERS[0], 0)
 }
 
-/// The CA's keys and mappings, unless it is revoked, and whether the generation is in use.
-fn rights(policy: &Policy) -> (Option<(Vec<u8>, String)>, bool) {
+/// The CA's keys and mappings, unless it is revoked, and whether the generation is in use and the client revoked.
+fn rights(policy: &Policy) -> (Option<(Vec<u8>, String)>, [bool; 2]) {
     let ca = policy.client_cas.get(&corp()).map(|ca| {
         let keys = ca.named.iter().flat_map(|it| it.anchors.keys());
         (keys.map(|it| it.0[0]).collect(), ca.uris.to_string())
     });
-    (ca, policy.generations.resolve(&pay(), 0).is_ok())
+    let is_revoked = policy.revoked_clients.values().any(|it| it.count() > 0);
+    (
+        ca,
+        [policy.generations.resolve(&pay(), 0).is_ok(), is_revoked],
+    )
 }
 
 fn restored(backup: &Policy, last: &Policy) -> Policy {
     let mut policy = backup.clone();
+    policy.await_keepers();
     policy.cut_off_as(last, Moment::of(4 * 86_400_000));
     policy
 }
@@ -129,9 +141,9 @@ fn a_second_restore_ends_nothing_that_the_old_cluster_had_to_its_end() {
         assert_eq!(rights(&unasked), rights(&tuesday), "{a:?} {b:?}");
         for c in ORDERS {
             let last = after(&tuesday, c, 3);
-            let (direct, retired) = rights(&restored(&tuesday, &last));
+            let (direct, others) = rights(&restored(&tuesday, &last));
             let twice = rights(&restored_again(&tuesday, &restored(&monday, &last)));
-            assert_eq!(twice.1, retired, "{a:?} {b:?} {c:?}");
+            assert_eq!(twice.1, others, "{a:?} {b:?} {c:?}");
             // The first restore can't pass on what became of mappings that its own backup lacked.
             let [first, own, last] =
                 [&monday, &tuesday, &last].map(|it| rights(it).0.map(|it| it.1));
@@ -156,4 +168,59 @@ fn a_second_restore_takes_what_the_first_ones_admins_have_ended_since() {
         let keys = rights(&restored_again(&tuesday, &ruled)).0.map(|it| it.0);
         assert_eq!(keys, left, "{on_tuesday:?} {since:?}");
     }
+}
+
+#[test]
+fn a_keeper_withdraws_a_key_that_only_the_newer_backup_has() {
+    let edited = |policy: &Policy, edit: &dyn Fn(&mut Named)| {
+        let (mut policy, mut ca) = (policy.clone(), ClientCa::clone(&policy.client_cas[&corp()]));
+        edit(ca.named.as_mut().unwrap());
+        policy.apply(PolicyChange::AddClientCa(ca));
+        policy
+    };
+    let [monday, tuesday] = [first(), after(&first(), List(&[1, 2], "a"), 2)].map(|it| {
+        edited(&it, &|it| {
+            (it.keeper, it.bond) = (Some("*".into()), Some(Bond::default()))
+        })
+    });
+    let keys = |first_restore: &Policy| {
+        rights(&restored_again(&tuesday, first_restore))
+            .0
+            .unwrap()
+            .0
+    };
+    // The old cluster has answered the first restore, or has told it nothing new.
+    for last in [&tuesday, &monday] {
+        let first_restore = restored(&monday, last);
+        assert_eq!(keys(&first_restore), [1, 2]);
+        let published = edited(&first_restore, &|it| {
+            let (current_ms, changed_ms) = (5 * 86_400_000, 0);
+            it.take(
+                &it.anchors.clone(),
+                current_ms,
+                CopyDates {
+                    current_ms,
+                    changed_ms,
+                },
+                None,
+            );
+        });
+        assert_eq!(keys(&published), [1]);
+        assert_eq!(keys(&restored(&published, &published)), [1]);
+    }
+}
+
+#[test]
+fn a_ca_that_was_barred_for_its_keys_regains_no_mapping_that_had_ended() {
+    let tuesday = after(&first(), List(&[2], "a"), 2);
+    let mut last = tuesday.clone();
+    let mut narrowed = ClientCa::clone(&last.client_cas[&corp()]);
+    let mapping = UriMapping {
+        may_write: false,
+        ..tuesday.client_cas[&corp()].uris.mappings()[0].clone()
+    };
+    narrowed.uris = UriScheme::Mapped(vec![mapping].into());
+    last.apply(PolicyChange::AddClientCa(narrowed));
+    let twice = restored_again(&tuesday, &restored(&first(), &last));
+    assert_eq!(rights(&twice), rights(&last));
 }

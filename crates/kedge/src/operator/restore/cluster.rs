@@ -263,6 +263,7 @@ fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8], time_ms: u64) {
             *ca = Arc::new(ca.with_bond(bond));
         }
     }
+    policy.await_keepers();
     // Those that were allowed need the new admins' signatures, and a revocation stays.
     (policy.releases).retain(|_, state| *state == kedge_core::policy::ReleaseState::Revoked);
     view.policy = Arc::new(policy);

@@ -38,11 +38,13 @@ impl Since {
             doubt: Some("It did not answer this profile"),
             era: None,
         };
+        let policy = Arc::make_mut(policy);
+        // Before it gets the other's dates, which are not its keepers' word on its own keys.
+        policy.await_keepers();
         let Some((operator, status)) = whole_status(profile, label) else {
             return since;
         };
         let (view, at) = (&*status.view, Moment::of(status.stamp.time_ms));
-        let policy = Arc::make_mut(policy);
         (since.unnamed, since.era) = (policy.clients_in_doubt(&view.policy), Some(view.era));
         let kinship = label.kinship(operator.trust().cluster(), view, status.stamp.head.height);
         since.doubt = match kinship {
@@ -65,6 +67,10 @@ impl Since {
         } else {
             since.taken = policy.cut_off_as(&view.policy, at);
         }
+        let trusted = (policy.client_cas.keys()).filter(|it| view.policy.is_barred(it));
+        since.kept.extend(trusted.map(|it| {
+            format!("client CA {it}, which the last restore had revoked as a precaution")
+        }));
         since
     }
 

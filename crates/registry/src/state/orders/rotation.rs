@@ -35,8 +35,10 @@ impl Planner<'_> {
         self.replaces(Some(now), is_retired);
         self.takes_away(is_retired.then(|| format!("app {app}'s keys of generation {number}")));
         self.app(app)?;
+        // A restore retires its newest too, if the old cluster had.
+        let is_undone = now && !is_retired && self.view.format >= Format::V8;
         require(
-            number < policy.generations.newest(),
+            number < policy.generations.newest() || is_undone,
             format!(
                 "only a generation before the newest, {}, can be retired",
                 policy.generations.newest()
@@ -86,18 +88,18 @@ fn a_retirement_and_its_undoing_are_dated() {
         policy.apply(PolicyChange::App(pay.clone(), Default::default()));
         policy.apply(PolicyChange::Generations(second));
         let mut state = State::with_view(view.into());
-        let after = [true, false].map(|is_retired| {
+        let plan = |state: &State, number, is_retired| {
             let order = Order {
                 nonce: Default::default(),
                 era: 0,
                 after: state.action_count(),
-                action: Action::Retire(pay.clone(), 0, is_retired),
+                action: Action::Retire(pay.clone(), number, is_retired),
                 basis: None,
             };
-            for step in state
-                .plan(&SignedOrder::supposed(order, &state.view), false)
-                .steps
-            {
+            state.plan(&SignedOrder::supposed(order, &state.view), false)
+        };
+        let after = [true, false].map(|is_retired| {
+            for step in plan(&state, 0, is_retired).steps {
                 let Step::Set(change) = step else {
                     panic!("it only sets the policy");
                 };
@@ -105,6 +107,15 @@ fn a_retirement_and_its_undoing_are_dated() {
             }
             state.view.policy.generations.last_ruled_ms(&pay, 0)
         });
+        // As a restore can leave it.
+        state.set(PolicyChange::Generations(GenerationChange::Retire(
+            pay.clone(),
+            1,
+            true,
+        )));
+        let is_undone = plan(&state, 1, false).refusal.is_none();
+        assert_eq!(is_undone, format == Format::V8);
+        assert!(plan(&state, 1, true).refusal.is_some());
         assert_eq!(after, dates);
     }
 }
