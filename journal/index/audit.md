@@ -21,6 +21,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [An export went by its first look](../bugs/an-export-went-by-its-first-look.md) | 0.8.0 | current |
 | [An export's work followed the cluster's whole past](../bugs/an-export-asked-for-every-key.md) | 0.8.0 | current |
 | [An emptied registry forgot a revoked node's trail](../bugs/an-emptied-registry-forgot-a-revoked-trail.md) | 0.8.0 | current |
+| [An emptied registry forgot a removed node's trail](../bugs/an-emptied-registry-forgot-a-removed-trail.md) | 0.8.0 | current |
 | [A slow clock stopped the count of a trail's wait](../bugs/a-slow-clock-stopped-the-trails-count.md) | 0.8.0 | current |
 | [A certificate that was refused in an opening had no record](../bugs/a-refused-opening-had-no-record.md) | 0.8.0 | current |
 | [A leaver took its steward's old word](../bugs/a-leaver-took-its-stewards-word.md) | 0.8.0 | current |

@@ -40,6 +40,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [Old disks had other members, and another minimum](../bugs/old-disks-had-other-members.md) | 0.8.0 | current |
 | [Late news spoilt a plain recovery](../bugs/late-news-spoilt-a-plain-recovery.md) | 0.8.0 | current |
 | [Former admins took the witnesses away](../bugs/former-admins-took-the-witnesses-away.md) | 0.8.0 | current |
+| [Forgotten admins had too long a line to recover](../bugs/forgotten-admins-had-too-long-a-line.md) | 0.8.0 | current |
 | [An old claim outranked new witnesses](../bugs/an-old-claim-outranked-new-witnesses.md) | 0.8.0 | current |
 | [An excuse came back with a view](../bugs/an-excuse-came-back-with-a-view.md) | 0.8.0 | current |
 | [An error passed for the witnesses' word](../bugs/an-error-passed-for-the-witnesses-word.md) | 0.8.0 | current |
@@ -63,6 +64,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A fork was told by chance](../bugs/a-fork-was-told-by-chance.md) | 0.8.0 | current |
 | [A forgotten history served again](../bugs/a-forgotten-history-served-again.md) | 0.8.0 | current |
 | [A cut-off leader ended a term](../bugs/a-cut-off-leader-ended-a-term.md) | 0.8.0 | current |
+| [A client that had lost nothing stayed out](../bugs/a-client-of-an-idle-branch-stayed-out.md) | 0.8.0 | current |
 | [A claimed secret got other founders](../bugs/a-claimed-secret-got-other-founders.md) | 0.8.0 | current |
 | [A certificate outran its entry in the admin log](../bugs/a-certificate-outran-its-entry.md) | 0.8.0 | current |
 | [What a tester found in the witnesses](../bugs/what-a-tester-found-in-witnesses.md) | 0.7.0 | current |

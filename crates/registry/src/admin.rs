@@ -86,7 +86,7 @@ pub struct Session {
     pub receipts: Receipts,
     /// What comes before `successions`, and was [shown](Call::Show) earlier. A recovery then has the same line.
     #[serde(with = "kedge_core::format::since_8")]
-    pub line_start: Option<LineStart>,
+    pub line_start: Option<Box<LineStart>>,
 }
 
 #[derive(Serialize)]

@@ -287,7 +287,7 @@ impl Links {
         let (call, orders_line) = split_line(call);
         let line = orders_line.as_deref().unwrap_or(line);
         let mut session = link.session.clone();
-        session.line_start = Some(LineStart::of(line));
+        session.line_start = Some(LineStart::of(line).into());
         if fits(&(&call, &self.receipts)) {
             session.receipts = self.receipts.clone();
         }
@@ -306,7 +306,7 @@ impl Links {
         let mut shown = 0;
         while shown < line.len() {
             let (mut session, mut bytes) = (link.session.clone(), 0);
-            session.line_start = Some(LineStart::of(&line[..shown]));
+            session.line_start = Some(LineStart::of(&line[..shown]).into());
             while let Some(next) = line.get(shown).filter(|_| bytes < PIECE_BYTES) {
                 session.successions.push(next.clone());
                 (shown, bytes) = (shown + 1, bytes + wire::encode(next).len());

@@ -22,7 +22,7 @@ fn change_admins(world: &mut World, times: usize) {
 
 fn after(world: &World, start: &[Succession], rest: &[Succession]) -> Session {
     Session {
-        line_start: Some(LineStart::of(start)),
+        line_start: Some(LineStart::of(start).into()),
         successions: rest.into(),
         ..world.session(&world.keys.admins[0])
     }
