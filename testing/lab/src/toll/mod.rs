@@ -43,6 +43,7 @@ pub struct Reserved {
 pub struct Tolled {
     wire: Arc<Wire>,
     places: Vec<(Id, CpuSet)>,
+    from_the_start: bool,
 }
 
 pub struct Levied {
@@ -110,18 +111,28 @@ impl Reserved {
             }
         }
         let wire = Wire::start(machines, cluster.spec.round_trip_ms.clone(), cluster.cuts())?;
-        Ok(Tolled { wire, places })
+        let from_the_start = self.toll.from_the_start;
+        if from_the_start {
+            wire.levy()?;
+        }
+        Ok(Tolled {
+            wire,
+            places,
+            from_the_start,
+        })
     }
 }
 
 impl Tolled {
     /// Moves the servers to their own cores, and makes them pay from now on.
     pub fn levy(self, cluster: &Cluster) -> Result<Levied> {
-        thread::sleep(SETTLING);
+        thread::sleep(SETTLING * u32::from(!self.from_the_start));
         for &(id, cores) in &self.places {
             cluster[id].confine(cores);
         }
-        self.wire.levy()?;
+        if !self.from_the_start {
+            self.wire.levy()?;
+        }
         let node = |id| (id, cluster[id].region, cluster[id].ip);
         Ok(Levied {
             wire: self.wire,

@@ -96,6 +96,8 @@ pub struct Toll {
     pub replica_cores: Option<NonZeroUsize>,
     /// Takes the place of each key node's card.
     pub tunnel: Option<Tunnel>,
+    /// Clients connect under the toll too, in a rush, and get no time to settle.
+    pub from_the_start: bool,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
