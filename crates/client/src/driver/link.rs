@@ -2,6 +2,7 @@
 
 mod arrival;
 mod pause;
+mod timing;
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,8 +15,8 @@ use kedge_core::{
 use rustls::ClientConfig;
 use tokio::time::Instant;
 
-use self::pause::Pause;
-pub(super) use self::{arrival::Arrival, pause::Fresh};
+pub(super) use self::{arrival::Arrival, pause::Fresh, timing::JITTER};
+use self::{pause::Pause, timing::Timing};
 use super::{
     challenge::Challenge,
     connection::Connection,
@@ -43,6 +44,8 @@ const BORNE: (Duration, Duration) = (Duration::from_millis(25), Duration::from_m
 const QUEUE_WEIGHT: u32 = 3;
 /// What a node has said of its queue counts half as much after this.
 const QUEUE_HALF_LIFE: Duration = Duration::from_secs(1);
+/// In its choice among refuges, each client takes up to this much longer. Or all that have left one would return in a wave.
+const LONGER_ABROAD: Duration = Duration::from_secs(4);
 /// No node can talk a client into waiting for longer than four times this.
 const MAX_QUEUE: Duration = Duration::from_millis(400);
 
@@ -175,6 +178,7 @@ pub(super) struct Link {
     pub spacing: Duration,
     /// The shortest wait for a pong or a derive.
     pub quickest: Duration,
+    timing: Timing,
     /// How long a derive waits there for a quorum, since its app has no leases. Otherwise zero.
     pub check: Duration,
     /// The same, as told ahead of the next reply.
@@ -223,6 +227,7 @@ impl Link {
             opened: now,
             used: now,
             quickest: Duration::MAX,
+            timing: Timing { due: now },
             check: Duration::ZERO,
             told_check: Duration::ZERO,
             retired: false,
@@ -302,6 +307,17 @@ impl Link {
         Some(self.quickest)
             .filter(|it| *it < Duration::MAX)
             .unwrap_or_default()
+    }
+
+    /// For an answer that the node gave alone.
+    pub fn timed(&mut self, wait: Duration, now: Instant) {
+        self.timing = Timing::after(wait, self.quickest, now - self.opened, now);
+        self.quickest = self.quickest.min(wait);
+    }
+
+    /// Whether a ping might show it to be nearer than it seems, behind such a `queue`.
+    pub fn is_worth_timing(&self, queue: Duration, now: Instant) -> bool {
+        self.timing.due <= now && self.round_trip() > JITTER + 4 * queue
     }
 
     pub fn region(&self) -> Option<usize> {
@@ -423,7 +439,9 @@ impl Link {
         let borne = BORNE.0 + (BORNE.1 - BORNE.0) * u32::from(rank.1 as u8) / 255;
         // A refugee that leaves relieves the whole region.
         let borne = if self.is_home() { borne } else { borne / 4 };
-        let excess = self.queue(now).saturating_sub(borne);
+        let longer = LONGER_ABROAD * u32::from((rank.1 >> 8) as u8) / 255;
+        let half_life = QUEUE_HALF_LIFE + longer * u32::from(!self.is_home());
+        let excess = self.queue_fading(half_life, now).saturating_sub(borne);
         let rank = (
             rank.0.saturating_add(QUEUE_WEIGHT * excess),
             now < self.starved_until,
@@ -510,14 +528,17 @@ impl Link {
             self.long_pause = None;
             self.pause = self.pause.map(|_| Pause::new(Duration::ZERO, now));
         }
-        for (index, meter) in self.meters.iter_mut().enumerate() {
+        for index in 0..self.meters.len() {
+            let meter = &mut self.meters[index];
             let timed = meter.timing.take_if(|(timed, ..)| *timed == id);
             if let Some((_, sent, held)) = timed.filter(|_| served) {
                 let is_checked = index == Pace::Instant.meter() && id != PING_ID;
                 let check = self.check * u32::from(is_checked);
                 meter.record((now - sent).saturating_sub(check), held);
                 match index == Pace::Instant.meter() {
-                    true => self.quickest = self.quickest.min(now - sent),
+                    // A pong is timed by itself, even while the meter is taken.
+                    true if id == PING_ID => {}
+                    true => self.timed(now - sent, now),
                     false => self.stalled_until = now,
                 }
             }
@@ -551,8 +572,12 @@ impl Link {
     }
 
     pub fn queue(&self, now: Instant) -> Duration {
+        self.queue_fading(QUEUE_HALF_LIFE, now)
+    }
+
+    fn queue_fading(&self, half_life: Duration, now: Instant) -> Duration {
         self.stated.map_or(Duration::ZERO, |(queue, at)| {
-            queue.mul_f32((-(now - at).div_duration_f32(QUEUE_HALF_LIFE)).exp2())
+            queue.mul_f32((-(now - at).div_duration_f32(half_life)).exp2())
         })
     }
 

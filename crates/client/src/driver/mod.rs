@@ -206,7 +206,7 @@ impl Driver {
                 }
             }
         }
-        if self.pool.credit.take_relief() {
+        if self.pool.credit.take_relief() | self.pool.end_needless_hold(now) {
             self.wake_starved(now);
         }
         self.run_timers(now);

@@ -100,6 +100,7 @@ pub(super) struct Pool {
     warm_up_at: Option<Instant>,
     survey_at: Instant,
     refuge_at: Instant,
+    has_sought_refuge: bool,
     /// When silence last had an excuse: all links were silent together, or some node was busy.
     deaf_at: Instant,
     /// When it last suspected that UDP is blocked.
@@ -110,6 +111,8 @@ pub(super) struct Pool {
     requested: Option<Instant>,
     /// When the requests that are being gathered leave.
     gathered_at: Instant,
+    /// While they wait for a deep queue to drain: since when there has seemed to be one.
+    deep_since: Option<Instant>,
 }
 
 impl Pool {
@@ -132,6 +135,7 @@ impl Pool {
             paced_until: now,
             requested: None,
             gathered_at: now,
+            deep_since: None,
             doubted: None,
             directions: None,
             seeds: Seeds::new(config.seeds),
@@ -147,6 +151,7 @@ impl Pool {
             warm_up_at: Some(now),
             survey_at: now,
             refuge_at: now + jittered(FIRST_REFUGE),
+            has_sought_refuge: false,
         }
     }
 
@@ -188,20 +193,25 @@ impl Pool {
         let usual = peers.filter_map(|(_, link)| link.usual_wait(pace)).min();
         let ((mut least, mut most), mut check) = (pace.patience(), Duration::ZERO);
         if pace == Pace::Instant {
-            // A spare is timed once, perhaps in a rush. Its neighbour is timed all the time.
             let neighbours = self.links.iter().filter(|it| it.region() == best.region());
-            check = neighbours
-                .clone()
-                .fold(best.check, |least, it| least.min(it.check));
-            let nearest = neighbours.min_by_key(|it| it.quickest).unwrap_or(best);
+            check = neighbours.fold(best.check, |least, it| least.min(it.check));
+            let nearest = self.best_timed(best);
             least = least.max(self.least_patience(nearest)).min(most);
             most = most.min(nearest.prompt()).max(least);
+        } else if pace == Pace::Read {
+            most = most.min(self.most_read_patience(best));
         }
         let patience = match self.atlas.is_blank() && pace == Pace::Lease {
             true => (FIRST_LEASE_PATIENCE + 2 * best.connection.handshake).min(most),
             false => usual.unwrap_or(most / 2).clamp(least, most),
         };
         Some((index, check + patience))
+    }
+
+    /// The link to go by, for this one's distance. A spare is seldom timed, and its neighbour all the time.
+    pub fn best_timed<'a>(&'a self, link: &'a Link) -> &'a Link {
+        let neighbours = self.links.iter().filter(|it| it.region() == link.region());
+        neighbours.min_by_key(|it| it.quickest).unwrap_or(link)
     }
 
     /// Whether some link that `untried` allows will take a request once its pause is over.
@@ -260,6 +270,7 @@ impl Pool {
             self.search.ignored = None;
             spent.inspect(|&spent| self.credit.found(spent));
         }
+        self.note_distance(index);
     }
 
     /// Whether some node is fetching a first lease that it has not been asked for.
@@ -340,7 +351,7 @@ impl Pool {
     pub fn ponged(&mut self, index: usize, serves: bool, is_leased: bool, now: Instant) {
         let link = &mut self.links[index];
         link.awaits_pong = false;
-        link.quickest = link.quickest.min(now - link.pinged);
+        link.timed(now - link.pinged, now);
         let was_serving = matches!(link.health, Health::Sound | Health::Slow);
         match serves {
             false if is_leased => {
@@ -367,6 +378,8 @@ impl Pool {
 
     pub fn blame(&mut self, index: usize, pace: Pace, health: Health, now: Instant) {
         self.links[index].blame(pace, health, now);
+        // Other requests that wait there may now move for nothing.
+        self.credit.found(0);
         self.upkeep_by(now + PROBATION);
     }
 

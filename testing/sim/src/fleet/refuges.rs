@@ -46,5 +46,5 @@ async fn refugees_stay_in_the_nearest_region_while_it_has_room() {
 #[tokio::test(start_paused = true)]
 async fn refugees_spread_to_a_farther_region_if_the_nearest_lacks_room() {
     let (on_time, _) = exile(12 * ROOMY).await;
-    assert!(on_time > 0.9, "{on_time}");
+    assert!(on_time > 0.94, "{on_time}");
 }

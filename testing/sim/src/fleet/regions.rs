@@ -185,16 +185,9 @@ async fn wait_of_the_young() -> Duration {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_young_client_that_has_no_refuge_waits_only_for_its_dial() {
+async fn a_young_client_that_has_no_refuge_dials_one_in_time() {
     let longest = wait_of_the_young().await;
-    assert!(longest < SECOND / 2, "{longest:?}");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is late")]
-async fn known_issue_a_young_client_is_late_when_its_region_is_lost() {
-    let longest = wait_of_the_young().await;
-    assert!(longest <= DERIVE_ON_TIME, "it is late: {longest:?}");
+    assert!(longest <= DERIVE_ON_TIME, "{longest:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -226,4 +219,5 @@ async fn a_surge_to_a_fifth_past_the_capacity_is_on_time_after_five_seconds() {
     assert!(sum(&late[5..]) <= BUDGET, "{late:?}");
 }
 
+mod onset;
 mod unleased;

@@ -5,19 +5,20 @@
 
 use std::time::Duration;
 
-use kedge_core::{frames::KEEPALIVE, timing::DERIVE_ON_TIME};
+use kedge_core::{
+    frames::{KEEPALIVE, datagram::stalled::LONGEST_ROUND},
+    timing::{DERIVE_ON_TIME, OTHER_ON_TIME},
+};
 use tokio::time::Instant;
 
 use super::{Pool, SILENCE};
 use crate::driver::{
     lease::Leaseholder,
-    link::{Health, Link, LinkId, Pace},
+    link::{Health, JITTER, Link, LinkId, Pace},
 };
 
 /// Beyond a node's distance. A shorter wait is likelier a burst than a failure.
 const LEAST_PATIENCE: Duration = Duration::from_millis(50);
-/// Beyond a node's distance, most answers take less.
-const JITTER: Duration = Duration::from_millis(15);
 /// A last chance leaves this much for jitter, if it can, and is not taken with less than the second.
 const MARGIN: (Duration, Duration) = (Duration::from_millis(35), Duration::from_millis(5));
 /// Between the copies of a request that is in no hurry.
@@ -40,9 +41,19 @@ impl Pool {
         }
     }
 
+    /// For a read at this node. Its own reads are too few to tell it much, and those of a rush would mislead it.
+    pub(super) fn most_read_patience(&self, link: &Link) -> Duration {
+        match self.credit.is_in_a_crowd() {
+            true => LONGEST_ROUND + self.best_timed(link).round_trip(),
+            false => Duration::MAX,
+        }
+    }
+
     /// What to expect at the link at `index`. Its own word may be old, and a crowd's nodes fill up together.
-    fn queue(&self, index: usize, now: Instant) -> Duration {
-        let last = self.links.iter().max_by_key(|it| it.heard);
+    /// But a refuge's queue may be its own hiccup, and would excuse the silence of a home that is lost.
+    pub(super) fn queue(&self, index: usize, now: Instant) -> Duration {
+        let tells = |it: &&Link| it.is_home() || !self.links[index].is_home();
+        let last = self.links.iter().filter(tells).max_by_key(|it| it.heard);
         let last = last.filter(|_| self.credit.is_in_a_crowd());
         (self.links[index].queue(now)).max(last.map_or(Duration::ZERO, |it| it.queue(now)))
     }
@@ -64,8 +75,12 @@ impl Pool {
         let awaits_derive = link.health < Health::Slow && !link.awaits_pong;
         let silence = link.unanswered_for(now);
         let is_deep = awaits_derive && silence >= DERIVE_ON_TIME || self.is_swamped(now);
-        let is_deep = is_deep && !self.is_yet_to_try_abroad(silence, now);
-        let (queue, most) = match (silence * u32::from(is_deep)).max(link.queue(now)) {
+        let is_deep = is_deep
+            && !self.is_yet_to_try_abroad(silence, now)
+            && !self.has_room_since(now - silence, now);
+        let seeming = (silence * u32::from(is_deep)).max(link.queue(now));
+        self.deep_since = (seeming >= DEEP.0).then_some(now);
+        let (queue, most) = match seeming {
             deep if deep >= DEEP.0 => (deep, DEEP.1),
             _ => (
                 self.queue(index, now),
@@ -74,6 +89,29 @@ impl Pool {
         };
         self.gathered_at = made + most.min(GATHERS * queue.saturating_sub(NOISE));
         self.gathered_at
+    }
+
+    /// Whether some node has served since `then`, and has no queue. Then the silent ones are lost, and waiting would drain nothing.
+    fn has_room_since(&self, then: Instant, now: Instant) -> bool {
+        let has_room = |link: &Link| {
+            link.heard > then
+                && link.health == Health::Sound
+                && link.answers(now)
+                && !link.is_busy(now)
+        };
+        self.links.iter().any(has_room)
+    }
+
+    /// Returns whether requests were held for a deep queue, and need not be any more.
+    pub fn end_needless_hold(&mut self, now: Instant) -> bool {
+        let is_needless = now < self.gathered_at
+            && self
+                .deep_since
+                .is_some_and(|it| self.has_room_since(it, now));
+        if is_needless {
+            self.end_gathering(now);
+        }
+        is_needless
     }
 
     /// A client that had no refuge when this `silence` began may only have lost its region, and needs a moment to find out.
@@ -147,9 +185,14 @@ impl Pool {
         let mut others = waiting.iter().filter_map(|&id| self.link(id));
         match pace {
             _ if !self.credit.is_in_a_crowd() => Duration::ZERO,
+            // That spare has been quiet, and may be gone. The lease must still outlast a loss of the majority.
+            Pace::Lease if waiting.is_empty() && self.links[index].is_owed_renewal => {
+                lease.time_to_spare() / 8
+            }
             Pace::Lease => lease.time_to_spare() / 4,
-            // Three attempts fit its time, and the third is seldom needed.
-            Pace::Read => LEISURE + LEISURE * waiting.len() as u32 / 2,
+            Pace::Read if waiting.is_empty() => LONGEST_ROUND,
+            // Late at two nodes, it probably waits for the registry. So a third attempt only just fits its time.
+            Pace::Read => OTHER_ON_TIME - 3 * LONGEST_ROUND,
             // It is late anyway.
             Pace::Instant if age >= DERIVE_ON_TIME => LEISURE.max(age),
             // Two regions seldom fail together.

@@ -36,9 +36,8 @@ impl Pool {
     /// other requests unanswered count as if they had this one.
     pub fn doubts_at(&self, waiting: &[LinkId], sent: Instant, now: Instant) -> Option<Instant> {
         let silent_since = self.links.iter().filter_map(|link| {
-            let since = link
-                .unanswered()
-                .or(waiting.contains(&link.id).then_some(sent))?;
+            let owed = link.owes_since().unwrap_or(sent);
+            let since = (link.unanswered()).or(waiting.contains(&link.id).then_some(owed))?;
             Some(link.heard.max(since) + link.queue_patience(now))
         });
         let count = silent_since.clone().count() as u32;

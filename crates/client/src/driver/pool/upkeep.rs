@@ -79,7 +79,8 @@ impl Pool {
             self.is_paced(now) || self.is_swamped(now),
             self.spares_go_unheard(),
         );
-        for link in &mut self.links {
+        let queues = Vec::from_iter((0..self.links.len()).map(|index| self.queue(index, now)));
+        for (link, queue) in self.links.iter_mut().zip(queues) {
             let is_surplus =
                 link.health == Health::Leaving && stopgap.is_some_and(|(_, id)| id != link.id);
             let is_refuge = refuges.iter().any(|&node| link.is_current_to(node));
@@ -87,8 +88,7 @@ impl Pool {
                 true => warm > 0 && !awaits_relief(link) || is_surplus,
                 false => warm >= wanted.len().clamp(1, WARM_LINKS) && now - link.used > LINGER,
             };
-            // A young link is pinged again, since a distance measured in a rush of dials is too long.
-            let unsure = !sound(link) || (!link.is_home() && now - link.opened < LINGER);
+            let unsure = !sound(link) || link.is_worth_timing(queue, now);
             let rests = link.connection.is_resting();
             let is_quiet = match rests {
                 true if is_paced => now - link.heard > FORGOTTEN / 2,
@@ -124,6 +124,9 @@ impl Pool {
         self.upkeep_at = now + jittered(pause);
         if let Some(at) = self.warm_up_at.filter(|&at| at > now) {
             self.upkeep_by(at);
+        }
+        if !self.has_sought_refuge && now < self.refuge_at {
+            self.upkeep_by(self.refuge_at);
         }
     }
 
@@ -171,6 +174,13 @@ impl Pool {
         }
         if self.dials.len() > before {
             self.search.paused_until = now + UPKEEP_BUSY / 4;
+        }
+    }
+
+    /// For a derive that is late at one node. A handshake abroad must begin now, if it is to be on time.
+    pub fn hasten_first_refuge(&mut self, now: Instant) {
+        if !self.has_sought_refuge {
+            self.hasten_spares(now);
         }
     }
 
@@ -290,6 +300,7 @@ impl Pool {
     /// The node to turn to when the home region fails. A whole region's clients could not all dial in time.
     fn dial_refuge(&mut self, need: Need, now: Instant) {
         self.refuge_at = now + jittered(REFUGE_INTERVAL);
+        self.has_sought_refuge = !self.atlas.is_blank();
         let refuges = self.atlas.refuges(self.refuge_count(), now);
         if let Some(node) = refuges.into_iter().find(|&it| !self.has(it)) {
             self.dial_node(node, need, now);

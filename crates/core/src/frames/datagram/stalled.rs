@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 /// More than a round of the registry takes.
-const LONG: Duration = Duration::from_millis(250);
+pub const LONGEST_ROUND: Duration = Duration::from_millis(250);
 /// The gaps between requests shrink to this part.
 const GAPS: (u32, u32) = (3, 4);
 
@@ -19,7 +19,7 @@ pub struct Stalled {
 
 impl Stalled {
     pub fn is_long(wait: Duration) -> bool {
-        wait > LONG
+        wait > LONGEST_ROUND
     }
 
     /// For an answer that is ready now, after a [long](Self::is_long) wait.
