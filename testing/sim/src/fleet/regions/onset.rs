@@ -41,7 +41,8 @@ impl Regions {
     async fn waits(&self, reads: bool) -> Vec<Duration> {
         let mut waits = JoinSet::new();
         let clients = self.fleet.clients.iter().skip(LOST).step_by(3);
-        for client in clients.cycle().take(CLIENTS).cloned() {
+        for client in clients.cycle().take(CLIENTS) {
+            let client = client.clone();
             waits.spawn(async move {
                 let asked = Instant::now();
                 match reads {
