@@ -50,7 +50,9 @@ impl Node {
         // Logins are turned away once it is out of touch, unless it knows that a quorum stands.
         let loses_touch = self.rounds.is_overdue()
             && (self.knowledge).is_out_of_touch(self.cx.now + OUT_OF_TOUCH / 2);
-        let needs_no_leader = self.permits.takes_stand() || self.dockets.are_in_use(self.cx.now);
+        let needs_no_leader = self.permits.takes_stand()
+            || self.dockets.are_in_use(self.cx.now)
+            || self.lookout.is_cut_off();
         let takes_stand = self.cx.view.format >= Format::V7 && (loses_touch || needs_no_leader);
         // The search for a replica that hears the leader may have led abroad, too far for a derive.
         let second = (self.replicas.likeliest_to_stand(self.cx.now)).filter(|_| needs_no_leader);

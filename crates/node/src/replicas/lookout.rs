@@ -28,6 +28,10 @@ pub(crate) struct Lookout {
 }
 
 impl Lookout {
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off
+    }
+
     /// Returns whether a round should start now, to settle a doubt.
     pub fn advance(&mut self, replicas: &mut Replicas, rounds: &Rounds, cx: &mut Context) -> bool {
         if cx.gate.is_verdict_wanted.load(Relaxed) && cx.now + WANTED_FOR / 2 >= self.wanted_until {
@@ -42,7 +46,7 @@ impl Lookout {
             self.unsure_until = (self.unsure_until).max(cx.now + UNSTEADY_SLACK.min(pause / 3));
         }
         let is_wanted = cx.now < self.wanted_until;
-        // Once it has begun, a cut lasts until confirms keep up again, whatever the pongs say.
+        // Once it has begun, a cut lasts until confirms keep up again or a quorum stands, whatever the pongs say.
         let mut is_cut_off = self.is_cut_off && rounds.is_overdue();
         if is_wanted && !is_cut_off {
             // A round that was answered says all that pings at its start would have.
@@ -53,6 +57,9 @@ impl Lookout {
                 && cx.due(self.unsure_until)
                 && rounds.is_overdue();
         }
+        // With a bare majority one late pong looks like a cut, and in an election no confirm would end that.
+        is_cut_off = is_cut_off
+            && (replicas.slots.iter()).all(|it| it.stood.is_none_or(|at| cx.due(at + slack)));
         if std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off {
             cx.gate.is_cut_off.store(is_cut_off, Relaxed);
         }

@@ -178,3 +178,32 @@ fn in_an_election_logins_go_to_the_near_replica_that_stands() {
         });
     }
 }
+
+#[test]
+fn a_node_is_not_cut_off_while_a_quorum_stands_whatever_the_pongs_say() {
+    let mut script = Script::serving_at(Format::V7);
+    let (gate, round) = (script.node.gate(), ask(&mut script, 1));
+    let is_cut_off_soon = |script: &mut Script, stands: bool| {
+        (0..40).any(|_| {
+            if stands {
+                script.tell(ToNode::Stands(round, present(script)));
+            }
+            script.pass(MOMENT);
+            gate.is_cut_off()
+        })
+    };
+    let verdicts = [false, true, false].map(|stands| is_cut_off_soon(&mut script, stands));
+    assert_eq!(verdicts, [true, false, true]);
+}
+
+/// It refuses the derives that would ask for one.
+#[test]
+fn a_node_that_takes_itself_for_cut_off_asks_for_stands() {
+    let mut script = Script::serving_at(Format::V7);
+    let (gate, began) = (script.node.gate(), script.now);
+    while !gate.is_cut_off() {
+        assert!(script.now < began + SECOND / 3);
+        script.pass(MOMENT);
+    }
+    assert!(script.begin_round().takes_stand);
+}
