@@ -1,11 +1,12 @@
 //! A network in which each packet costs its servers' cores some time, before they can read or drop it.
 //!
-//! Every packet of a private network namespace is routed into one TUN device. A switch thread reads it, and passes it
+//! Every packet of a private network namespace is routed into one TUN device. One of a few switch threads reads it, and passes it
 //! through its sender's card, the delay between the two regions, and its receiver's card, back into the device.
 //! A card is two bounded queues, first come, first served. Clients have none, and a key node may have a
 //! [tunnel](super::tunnel) instead.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -26,6 +27,8 @@ use crate::workload;
 const DEVICE: &str = "wire";
 /// As between real regions. A larger one would hide how long TCP takes to open its windows, which count packets.
 const MTU: u16 = 1500;
+/// One thread passes about 70,000 packets a second, which a megabyte of writes to 20 nodes nearly takes.
+const MAX_SWITCHES: usize = 4;
 /// Each way, as in a network card's ring.
 const QUEUE_PACKETS: usize = 2048;
 /// From one queue, before the next has its turn.
@@ -49,14 +52,20 @@ pub struct Machine {
 
 /// Its threads end when it is dropped.
 pub struct Wire {
-    device: SyncDevice,
+    switches: Vec<Switch>,
     cards: HashMap<Ipv4Addr, Card>,
     round_trip_ms: Vec<Vec<f64>>,
     cuts: Cuts,
-    /// By delay, with when each packet arrives.
-    in_flight: Mutex<BTreeMap<Duration, VecDeque<(Instant, Packet)>>>,
     is_levied: AtomicBool,
     counts: Mutex<Counts>,
+}
+
+/// A connection keeps to one, both ways, so its packets stay in order.
+struct Switch {
+    /// One of the device's queues.
+    device: SyncDevice,
+    /// By delay, with when each packet arrives.
+    in_flight: Mutex<BTreeMap<Duration, VecDeque<(Instant, Packet)>>>,
 }
 
 struct Card {
@@ -98,17 +107,25 @@ impl Wire {
             };
             (card.machine.ip, card)
         };
+        let switch = |device| Switch {
+            device,
+            in_flight: Mutex::default(),
+        };
+        let count = (thread::available_parallelism()?.get() / 2).clamp(1, MAX_SWITCHES);
+        let queues = divert_loopback(count).context("cannot set up a TUN device for the [toll]")?;
         let wire = Arc::new(Self {
-            device: divert_loopback().context("cannot set up a TUN device for the [toll]")?,
+            switches: queues.into_iter().map(switch).collect(),
             cards: machines.into_iter().map(card).collect(),
             round_trip_ms,
             cuts,
-            in_flight: Mutex::default(),
             is_levied: AtomicBool::new(false),
             counts: Mutex::default(),
         });
-        let mut buffer = vec![0; MTU.into()];
-        wire.repeat("switch", None, move |wire| wire.switch(&mut buffer))?;
+        for number in 0..count {
+            let mut buffer = vec![0; MTU.into()];
+            let step = move |wire: &Self| wire.switch(&wire.switches[number], &mut buffer);
+            wire.repeat("switch", None, step)?;
+        }
         Ok(wire)
     }
 
@@ -161,10 +178,10 @@ impl Wire {
         settled.recv()?.context("cannot raise a thread's priority")
     }
 
-    fn switch(&self, buffer: &mut [u8]) -> bool {
+    fn switch(&self, switch: &Switch, buffer: &mut [u8]) -> bool {
         let mut read = 0;
         while read < BURST
-            && let Ok(length) = self.device.recv(buffer)
+            && let Ok(length) = switch.device.recv(buffer)
         {
             read += 1;
             let Some(packet) = Packet::parse(&buffer[..length]) else {
@@ -175,7 +192,7 @@ impl Wire {
                 None => self.launch(packet),
             }
             // Or a full tunnel would give all its room to what leaves.
-            self.land();
+            self.land(switch);
         }
         for tunnel in self.cards.values().filter_map(|it| it.tunnel.as_ref()) {
             let (mut tunnel, now) = (tunnel.lock(), Instant::now());
@@ -183,13 +200,18 @@ impl Wire {
                 self.pass_on(way, packet);
             }
         }
-        self.land();
+        self.land(switch);
         read == BURST
     }
 
-    fn land(&self) {
+    fn switch_of(&self, packet: &Packet) -> &Switch {
+        let hash = |end| BuildHasherDefault::<DefaultHasher>::new().hash_one(end);
+        &self.switches[(hash(packet.from) ^ hash(packet.to)) as usize % self.switches.len()]
+    }
+
+    fn land(&self, switch: &Switch) {
         let (now, mut arrived) = (Instant::now(), Vec::new());
-        for queue in self.in_flight.lock().values_mut() {
+        for queue in switch.in_flight.lock().values_mut() {
             let due = queue.partition_point(|(at, _)| *at <= now);
             arrived.extend(queue.drain(..due).map(|(_, packet)| packet));
         }
@@ -203,7 +225,7 @@ impl Wire {
 
     fn pass_on(&self, way: Way, packet: Packet) {
         match way {
-            Way::In => _ = self.device.send(&packet.bytes),
+            Way::In => _ = self.switch_of(&packet).device.send(&packet.bytes),
             Way::Out => self.launch(packet),
         }
     }
@@ -276,16 +298,24 @@ impl Wire {
         let round_trip_ms = regions(packet.from.0, packet.to.0)
             .and_then(|(a, b)| self.round_trip_ms.get(a)?.get(b).copied());
         let delay = Duration::from_secs_f64(round_trip_ms.unwrap_or(0.0) / 2000.0);
-        let mut in_flight = self.in_flight.lock();
+        let mut in_flight = self.switch_of(&packet).in_flight.lock();
         let queue = in_flight.entry(delay).or_default();
         queue.push_back((Instant::now() + delay, packet));
     }
 }
 
 /// What the namespace sends goes into the device. What is written to the device is delivered.
-fn divert_loopback() -> Result<SyncDevice> {
-    let device = DeviceBuilder::new().name(DEVICE).build_sync()?;
-    device.set_nonblocking(true)?;
+fn divert_loopback(count: usize) -> Result<Vec<SyncDevice>> {
+    let mut queues = vec![
+        DeviceBuilder::new()
+            .name(DEVICE)
+            .multi_queue(true)
+            .build_sync()?,
+    ];
+    while queues.len() < count {
+        queues.push(queues[0].try_clone()?);
+    }
+    queues.iter().try_for_each(|it| it.set_nonblocking(true))?;
     for (setting, value) in [
         ("route_localnet", "1"),
         ("accept_local", "1"),
@@ -302,5 +332,5 @@ fn divert_loopback() -> Result<SyncDevice> {
          rule add pref 2 lookup local
          rule del pref 0\n"
     ))?;
-    Ok(device)
+    Ok(queues)
 }
