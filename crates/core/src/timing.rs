@@ -62,7 +62,9 @@ pub const TREE_QUIET_AFTER: Duration = Duration::from_millis(350);
 pub const MAX_BLOCK_WAIT: Duration = Duration::from_millis(450);
 /// A term ends after this long without an anchor.
 pub const SEQUENCER_SILENT_FOR: Duration = Duration::from_millis(700);
-/// Or this long if the sequencer still reports, and so is more likely slow than dead.
+/// Or this long after the sequencer's link to a leader in its own region has closed. A live one dials again at once.
+pub const SEQUENCER_REDIALS_WITHIN: Duration = Duration::from_millis(100);
+/// Or this long without an anchor if the sequencer still reports, and so is more likely slow than dead.
 pub const SEQUENCER_SLOW_FOR: Duration = Duration::from_millis(1400);
 /// The most to which that grows while term after term fails.
 pub const MAX_SEQUENCER_SLOW_FOR: Duration = Duration::from_secs(6);

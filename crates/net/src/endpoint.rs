@@ -20,20 +20,23 @@ use rustls::{
     sign::{CertifiedKey, SigningKey},
 };
 use serde::{Deserialize, Serialize};
-use tokio::{io::BufReader, net::TcpStream};
+use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use x509_parser::{extensions::GeneralName, oid_registry::Oid, parse_x509_certificate};
 
-use crate::{knock, tls};
+use crate::{
+    knock,
+    side::Token,
+    socket::{self, Socket, tune},
+    tls,
+};
 
 const BADGE_URI: &str = "kedge-badge:";
 /// Under the arc that anyone may use without registering.
 const EVIDENCE_OID: &[u64] = &[2, 25, 0x6b_6564_6765, 1];
 
-pub(crate) type Stream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
-/// Rustls would ask the kernel for 4 KiB at a time.
-const READ_BYTES: usize = 32 << 10;
-/// It would hand over 64 KiB at a time, and each call wakes the receiver. Only a backlog takes this memory.
+pub(crate) type Stream = tokio_rustls::TlsStream<Socket>;
+/// Rustls would hand over 64 KiB at a time, and each call wakes the receiver. Only a backlog takes this memory.
 const WRITE_BYTES: usize = 256 << 10;
 
 /// The P-256 key that a process makes when it boots. Only a witness stores it.
@@ -101,7 +104,7 @@ type Vet = dyn Fn(&Peer, Option<&[u8]>) -> Result<(), String> + Send + Sync;
 pub struct Endpoint {
     cluster: ClusterId,
     registry: PublicKey,
-    source: Option<IpAddr>,
+    pub(crate) source: Option<IpAddr>,
     vet: Option<Arc<Vet>>,
     acceptor: TlsAcceptor,
     fast: TlsConnector,
@@ -216,14 +219,13 @@ impl Endpoint {
         lane: Lane,
     ) -> Result<(Stream, Peer), LinkError> {
         let socket = knock::open(address, self.source).await?;
-        tune(&socket, lane);
+        tune(&socket, lane == Lane::Fast);
         let connector = match lane {
             Lane::Fast => &self.fast,
             Lane::Bulk => &self.bulk,
         };
         let name = socket.peer_addr()?.ip().into();
-        let socket = BufReader::with_capacity(READ_BYTES, socket);
-        let mut stream = connector.connect(name, socket).await?;
+        let mut stream = connector.connect(name, socket::of(socket)).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let stream = Stream::from(stream);
         let (peer, _) = self.identify(stream.get_ref().1)?;
@@ -235,12 +237,11 @@ impl Endpoint {
         socket: TcpStream,
     ) -> Result<(Stream, Peer, Lane), LinkError> {
         socket.set_nodelay(true)?;
-        let socket = BufReader::with_capacity(READ_BYTES, socket);
-        let mut stream = self.acceptor.accept(socket).await?;
+        let mut stream = self.acceptor.accept(socket::of(socket)).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let stream = Stream::from(stream);
         let (peer, lane) = self.identify(stream.get_ref().1)?;
-        tune(stream.get_ref().0.get_ref(), lane);
+        tune(socket::main(stream.get_ref().0), lane == Lane::Fast);
         Ok((stream, peer, lane))
     }
 
@@ -274,6 +275,16 @@ impl Endpoint {
     }
 }
 
+/// The same at both ends.
+pub(crate) fn side_token(stream: &Stream) -> Option<Token> {
+    let (token, label) = (Token::default(), b"EXPORTER-kedge-side-connections");
+    match stream {
+        Stream::Client(it) => it.get_ref().1.export_keying_material(token, label, None),
+        Stream::Server(it) => it.get_ref().1.export_keying_material(token, label, None),
+    }
+    .ok()
+}
+
 fn read_certificate<'a>(
     der: &'a CertificateDer<'_>,
 ) -> Option<(IncarnationId, ClusterId, Badge, Option<&'a [u8]>)> {
@@ -291,19 +302,3 @@ fn read_certificate<'a>(
     let evidence = certificate.get_extension_unique(&oid).ok()?;
     Some((id, cluster, badge, evidence.map(|it| it.value)))
 }
-
-#[cfg(target_os = "linux")]
-fn tune(socket: &TcpStream, lane: Lane) {
-    // Doubling the wait after each lost packet would leave a full network to clients, which don't, and keep
-    // the link silent for many seconds after their flood.
-    let _ = socket2::SockRef::from(socket).set_tcp_thin_linear_timeouts(true);
-    // Every 10 s, BBR allows only four packets in flight for 200 ms, which holds up a whole region's reads.
-    // Cubic is Linux's usual default. A host that prefers BBR lets unprivileged processes choose only Reno.
-    let choose = |name| rustix::net::sockopt::set_tcp_congestion(socket, name);
-    if lane == Lane::Fast {
-        let _ = choose("cubic").or_else(|_| choose("reno"));
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn tune(_: &TcpStream, _: Lane) {}

@@ -15,6 +15,8 @@ mod knock;
 mod link;
 mod network;
 mod shared;
+mod side;
+mod socket;
 mod strangers;
 mod table;
 mod tls;

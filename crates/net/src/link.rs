@@ -30,6 +30,7 @@ use crate::{
     endpoint::Stream,
     frame::{self, Frame, HEADER_BYTES, Parts, RECORD_BYTES},
     shared::Shared,
+    socket::Expected,
 };
 
 pub(crate) const TICK: Duration = Duration::from_millis(100);
@@ -66,6 +67,7 @@ pub(crate) struct Link {
     /// Ticks since a message went either way.
     idle: AtomicU32,
     handshake_ticks: AtomicU32,
+    pub(crate) backlog: Arc<Expected>,
 }
 
 #[derive(Default)]
@@ -131,6 +133,7 @@ impl Link {
 
     pub(crate) fn tick(&self) {
         self.has_reported.store(false, Relaxed);
+        self.backlog.tick();
         let age = |ticks| (ticks > 0).then_some(ticks + 1);
         let unanswered = self.unanswered.fetch_update(Relaxed, Relaxed, age);
         if unanswered == Ok(PING_TICKS - 1) {

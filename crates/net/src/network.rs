@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::mpsc,
+    sync::{Semaphore, mpsc},
     task::AbortHandle,
     time::{Instant, sleep, timeout},
 };
@@ -24,12 +24,14 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::{
     Endpoint, Lane, LinkError, MAX_FRAME_BYTES, Peer,
     dial::{HANDSHAKE_TIMEOUT, dial},
-    endpoint::Stream,
+    endpoint::{Stream, side_token},
     frame::{self, Parts},
     handshakes::{Handshakes, Place},
     inbox::Inbox,
     link::{Link, TICK},
     shared::Shared,
+    side::{self, Arrivals},
+    socket::Sides,
     strangers::Strangers,
     table::{Route, Table},
 };
@@ -41,6 +43,8 @@ const STRANGER_QUEUE_BYTES: usize = 16 << 10;
 /// A third is for handshakes, which lets the largest planned cluster dial at once. The rest is for links, and has
 /// room for twice that cluster, all of it waiting to register.
 const MAX_STRANGERS_FILES: usize = 3072;
+/// Side connections take at most this share of as many more, each way.
+const SIDE_FILES_DIVISOR: usize = 8;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 const FLUSH_CHECK: Duration = Duration::from_millis(5);
 
@@ -88,7 +92,8 @@ impl Network {
             received: AtomicU64::new(0),
             dropped: AtomicU64::new(0),
         });
-        let handshakes = strangers_files.clamp(3, MAX_STRANGERS_FILES) / 3;
+        let files = strangers_files.clamp(3, MAX_STRANGERS_FILES);
+        let (handshakes, side_files) = (files / 3, files / SIDE_FILES_DIVISOR);
         let table = Arc::new(Mutex::new(Table::new(shared.clone(), 2 * handshakes)));
         let (dials, requests) = mpsc::unbounded_channel();
         let stop = CancellationToken::new();
@@ -97,6 +102,8 @@ impl Network {
             table: table.clone(),
             shared: shared.clone(),
             inbox: Arc::new(inbox),
+            arrivals: Arrivals::new(side_files),
+            side_files: Arc::new(Semaphore::new(side_files)),
             stop: stop.clone(),
             foreground: Handle::current(),
             background,
@@ -167,6 +174,22 @@ impl Network {
         if table.healthy(route).is_none() {
             self.dialling(&mut table, route, address).ping();
         }
+    }
+
+    /// If more is sent to this key node in the next second than a far link's window holds, new connections help it.
+    pub fn expect_backlog(&self, to: IncarnationId, address: &str) {
+        self.expect_backlog_on(Route::Node(to, Lane::Fast), address);
+    }
+
+    pub fn expect_backlog_to_slot(&self, slot: u8, address: &str) {
+        self.expect_backlog_on(Route::Slot(slot), address);
+    }
+
+    fn expect_backlog_on(&self, route: Route, address: &str) {
+        let mut table = self.table.lock();
+        let link = table.healthy(route).map(|(_, link)| link.clone());
+        let link = link.unwrap_or_else(|| self.dialling(&mut table, route, address));
+        link.backlog.expect(address);
     }
 
     /// Returns once healthy links have nothing left to send, so that a process's last words get out.
@@ -260,6 +283,8 @@ struct Tasks<I> {
     table: Arc<Mutex<Table>>,
     shared: Arc<Shared>,
     inbox: Arc<I>,
+    arrivals: Arrivals<Peer>,
+    side_files: Arc<Semaphore>,
     stop: CancellationToken,
     foreground: Handle,
     background: Handle,
@@ -290,13 +315,23 @@ impl<I: Inbox> Tasks<I> {
     async fn accept_one(self: Arc<Self>, socket: TcpStream, place: Place) {
         let started = Instant::now();
         let accept = async {
-            socket.peek(&mut [0]).await?;
+            let mut first = [0];
+            socket.peek(&mut first).await?;
             place.has_spoken();
-            self.endpoint.accept(socket).await
+            if first != [side::FIRST_BYTE] {
+                return self.endpoint.accept(socket).await.map(Some);
+            }
+            let side = self
+                .arrivals
+                .greet(socket, &|it| self.shared.knows(it))
+                .await;
+            self.spawn(Lane::Bulk, side.ok_or(LinkError::NotKedge)?);
+            Ok(None)
         };
         let accepted = timeout(HANDSHAKE_TIMEOUT, accept).await;
         match accepted.unwrap_or(Err(LinkError::Silent)) {
-            Ok((stream, peer, lane)) => {
+            Ok(None) => {}
+            Ok(Some((stream, peer, lane))) => {
                 let link = Arc::<Link>::default();
                 link.connected(started.elapsed());
                 self.table.lock().insert(peer, lane, &link);
@@ -345,6 +380,9 @@ impl<I: Inbox> Tasks<I> {
     }
 
     async fn carry(self: Arc<Self>, stream: Stream, peer: Peer, lane: Lane, link: Arc<Link>) {
+        if lane == Lane::Fast {
+            self.allow_sides(&stream, peer, &link);
+        }
         self.inbox.linked(peer).await;
         if let Err(error) = link.run(stream, peer, &self.shared, &self.inbox).await {
             tracing::debug!("the link to {peer:?} ended: {error}");
@@ -353,6 +391,20 @@ impl<I: Inbox> Tasks<I> {
         if was_last && lane == Lane::Fast {
             self.inbox.unlinked(peer).await;
         }
+    }
+
+    fn allow_sides(&self, stream: &Stream, peer: Peer, link: &Link) {
+        let Some(token) = side_token(stream) else {
+            return;
+        };
+        let sides = Sides {
+            backlog: link.backlog.clone(),
+            source: self.endpoint.source,
+            files: self.side_files.clone(),
+        };
+        let socket = stream.get_ref().0;
+        socket.writer().allow(token, sides);
+        self.arrivals.expect(token, peer, socket.reader());
     }
 
     async fn watch_all(self: Arc<Self>) {

@@ -77,6 +77,8 @@ pub enum Output {
         to: IncarnationId,
         address: String,
         envelope: Envelope,
+        /// It crosses to another region just after a takeover, when the pause's writes meet a link that has been idle.
+        is_backlog: bool,
     },
     /// May be dropped.
     Registry {

@@ -28,6 +28,8 @@ use crate::{
 
 /// A far stripe's cold link.
 const REORDERING: Duration = Duration::from_millis(500);
+/// By then every node has sent what waited for a new term.
+const BACKLOG_FOR: Duration = Duration::from_secs(1);
 
 pub(crate) struct Context {
     pub now: Duration,
@@ -52,6 +54,8 @@ pub(crate) struct Context {
     pub starved: Starved,
     /// When a block last came by a stripe. Those overtake each other.
     pub striped_at: Option<Duration>,
+    /// When it learned of the present term.
+    pub term_at: Duration,
     pub outputs: VecDeque<Output>,
     pub wake: Duration,
     /// How many have been started, and have not finished.
@@ -82,6 +86,7 @@ impl Context {
             seats: HashMap::new(),
             starved: Starved::default(),
             striped_at: None,
+            term_at: Duration::ZERO,
             outputs: VecDeque::new(),
             wake: Duration::ZERO,
             jobs: 0,
@@ -166,6 +171,12 @@ impl Context {
 
     /// † The only way to a peer, so nothing goes to a process outside the view.
     pub fn send(&mut self, seat: Seat, message: Message) {
+        let is_early = self.now < self.term_at + BACKLOG_FOR
+            && match &message {
+                Message::Spread(spread) => spread.route.detours == 0,
+                Message::Forward { .. } | Message::FosteredForward { .. } => true,
+                _ => false,
+            };
         if let Some(peer) = self.view.incarnation(seat) {
             let envelope = Envelope {
                 era: self.view.era,
@@ -176,6 +187,7 @@ impl Context {
                 to: peer.id,
                 address: peer.peer_address.clone(),
                 envelope,
+                is_backlog: is_early && self.view.slots[&seat].region != self.region,
             });
         }
     }

@@ -5,7 +5,9 @@ mod lookout;
 
 use std::{collections::VecDeque, time::Duration};
 
-use kedge_core::{format::Format, ids::Nonce, session::ToRegistry};
+use kedge_core::{
+    format::Format, ids::Nonce, session::ToRegistry, timing::SEQUENCER_REDIALS_WITHIN,
+};
 use rand::Rng;
 
 pub(crate) use self::{dockets::Dockets, lookout::Lookout};
@@ -32,6 +34,7 @@ pub(crate) struct Replicas {
     pings: VecDeque<Duration>,
     /// The most that a pong has been late, fading over a few seconds of quick pings.
     lateness: Duration,
+    owes_redial: bool,
 }
 
 #[derive(Clone, Default)]
@@ -60,6 +63,7 @@ impl Replicas {
             offset: cx.rng.next_u32() as usize,
             pings: VecDeque::new(),
             lateness: Duration::ZERO,
+            owes_redial: false,
         }
     }
 
@@ -198,7 +202,9 @@ impl Replicas {
 
     pub fn advance(&mut self, cx: &mut Context) {
         let lately = |at: Duration| cx.now < at + 2 * PENALTY;
-        let period = if self.slots.iter().all(|replica| !replica.ready) {
+        let period = if self.owes_redial {
+            SEQUENCER_REDIALS_WITHIN / 4
+        } else if self.slots.iter().all(|replica| !replica.ready) {
             EAGER_PING_PERIOD
         } else if self
             .slots
@@ -210,6 +216,11 @@ impl Replicas {
             PING_PERIOD
         };
         self.ping_every(period, cx);
+    }
+
+    /// For a sequencer whose link to the leader has closed, as a dead one's does.
+    pub fn redial(&mut self) {
+        self.owes_redial = true;
     }
 
     /// Whether so many pongs are over `slack` late that the other replicas are no majority.
@@ -224,6 +235,7 @@ impl Replicas {
 
     fn ping_every(&mut self, period: Duration, cx: &mut Context) {
         if self.pings.back().is_none_or(|at| cx.due(*at + period)) {
+            self.owes_redial = false;
             if self.pings.len() == PINGS_KEPT {
                 self.pings.pop_front();
             }

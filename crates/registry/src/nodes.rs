@@ -127,7 +127,7 @@ impl Nodes {
 impl Registry {
     pub fn receive_node(&mut self, clock: Clock, from: IncarnationId, message: ToRegistry) {
         self.read(clock);
-        let is_seated = self.census.seated.contains_key(&from);
+        let is_seated = self.census.record_hanging_up(&from, None);
         if is_seated {
             let (now, confirmed_at) = (self.now(), self.nodes.linked.entry(from).or_default());
             if matches!(message, ToRegistry::Confirm(_)) {

@@ -139,3 +139,35 @@ fn the_dials_of_a_fleet_that_has_outgrown_its_tunnels_do_not_keep_them_full() {
     let (share, _) = share_on_time("tunnel", 57..62);
     assert!(share > 0.9, "{share}");
 }
+
+#[test]
+#[ignore = "needs root, /dev/net/tun and six cores"]
+fn a_takeovers_backlog_does_not_wait_for_a_cold_links_window() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut lab, out) = (
+        Command::new(env!("CARGO_BIN_EXE_kedge-lab")),
+        folder.path().join("out"),
+    );
+    lab.args([
+        "run",
+        "../workloads/late/backlog-after-a-takeover.toml",
+        "--server-threads",
+        "1",
+        "--out",
+    ]);
+    assert!(lab.arg(&out).output().unwrap().status.success());
+    let waits = fs::read_to_string(out.join("waits.csv")).unwrap();
+    let median_ms = |second| {
+        let row = waits
+            .lines()
+            .find_map(|it| it.strip_prefix(&format!("{second},put,")));
+        row.unwrap()
+            .split(',')
+            .nth(3)
+            .unwrap()
+            .parse::<f64>()
+            .unwrap()
+    };
+    // Each was over 1,000 while the link's own connection carried it alone.
+    assert!(median_ms(5) < 750.0 && median_ms(12) < 500.0, "{waits}");
+}

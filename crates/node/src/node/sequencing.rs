@@ -1,14 +1,17 @@
 //! Taking up a term, and handing it over at a planned stop.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use kedge_core::{
-    format::Format, ids::IncarnationId, log::Block, seats::Seats, session::ToRegistry,
+    format::Format, ids::IncarnationId, log::Block, seats::Seats, session::ToRegistry, view::Slot,
 };
 
 use super::{Node, handover::Taking, role::Role};
 use crate::{
-    Output,
+    Output, Spread,
     join::secret::Secret,
     serve::gate::Resignation,
     write::{
@@ -136,6 +139,20 @@ impl Node {
             };
             // The way through the registry has more hops than the tree, so it starts first.
             sequencer.carry(&stamp, &mut self.cx);
+            // Far regions send their backlog up the new tree, so word of it must not wait behind the first block.
+            let is_far = |slot: &Arc<Slot>| slot.region != self.cx.region;
+            if self.relay.term() < spread.term
+                && spread.block.as_ref().is_some_and(|it| !it.is_empty())
+                && view.slots.values().any(is_far)
+            {
+                self.on_spread(
+                    None,
+                    Spread {
+                        block: None,
+                        ..spread.clone()
+                    },
+                );
+            }
             self.on_spread(None, spread);
         }
     }

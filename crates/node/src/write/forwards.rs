@@ -62,7 +62,6 @@ pub(crate) struct Forwards {
     decided: VecDeque<Decided>,
     /// Where the waiting forwards went.
     term: u64,
-    term_at: Duration,
     has_dialled: bool,
     /// The peer that they went through.
     carrier: Option<IncarnationId>,
@@ -120,7 +119,6 @@ impl Forwards {
             overdue: VecDeque::new(),
             decided: VecDeque::new(),
             term: 0,
-            term_at: Duration::ZERO,
             has_dialled: false,
             carrier: None,
             rerouted_at: Duration::ZERO,
@@ -315,7 +313,7 @@ impl Forwards {
     ) {
         if stamp.term != self.term {
             (self.term, self.stalled) = (stamp.term, false);
-            (self.term_at, self.has_dialled) = (cx.now, false);
+            (cx.term_at, self.has_dialled) = (cx.now, false);
             self.waiting.retain(|_, waiting| waiting.client.is_some());
             self.waiting
                 .values_mut()
@@ -352,7 +350,7 @@ impl Forwards {
         let is_far = cx
             .seat_of(&sequencer)
             .is_some_and(|it| cx.view.slots[&it].region != cx.region);
-        let is_cold = is_far && cx.now < self.term_at + COLD_FOR;
+        let is_cold = is_far && cx.now < cx.term_at + COLD_FOR;
         if is_cold && !self.unsent.is_empty() {
             if !std::mem::replace(&mut self.has_dialled, true) {
                 let ping = Message::Ping {
@@ -361,7 +359,7 @@ impl Forwards {
                 };
                 cx.send_to(&sequencer, ping);
             }
-            if relay.term() < stamp.term && !cx.due(self.term_at + COLD_FOR / 3) {
+            if relay.term() < stamp.term && !cx.due(cx.term_at + COLD_FOR / 3) {
                 return;
             }
         }

@@ -5,7 +5,10 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use kedge_core::{
     ids::{IncarnationId, NodeId},
     status::Refusal,
-    timing::{MAX_SEQUENCER_SLOW_FOR, SEQUENCER_SILENT_FOR, SEQUENCER_SLOW_FOR, TREE_QUIET_AFTER},
+    timing::{
+        MAX_SEQUENCER_SLOW_FOR, SEQUENCER_REDIALS_WITHIN, SEQUENCER_SILENT_FOR, SEQUENCER_SLOW_FOR,
+        TREE_QUIET_AFTER,
+    },
     view::SlotState,
 };
 
@@ -250,7 +253,7 @@ impl Terms {
         } else {
             quiet.min(silence)
         };
-        if unheard >= silent_for && 2 * heard.count() > members {
+        if (unheard >= silent_for || self.has_died(cx, current)) && 2 * heard.count() > members {
             Some(Reason::Silent)
         } else if quiet >= slow_for {
             Some(Reason::Slow)
@@ -263,6 +266,14 @@ impl Terms {
             let is_calm = age.min(cx.since(self.troubled_at)) >= MOVE_AFTER;
             (is_far && is_calm).then_some(Reason::FarFromLeader)
         }
+    }
+
+    /// Its last anchors still commit for a round trip, and show nothing of that. Under load a handshake may be slow.
+    fn has_died(&self, cx: &Context, current: &Seated) -> bool {
+        (current.hung_up_at).is_some_and(|at| cx.since(at) >= SEQUENCER_REDIALS_WITHIN)
+            && current.slot.region == cx.me.region
+            && self.failures == 0
+            && !is_swamped(cx.census)
     }
 
     /// Whether the sequencer is starved, and writes would be quicker under a node that is not.

@@ -35,6 +35,32 @@ fn a_lost_sequencer_is_replaced_once_and_sooner_if_its_link_breaks() {
 }
 
 #[test]
+fn a_near_sequencer_whose_link_closes_loses_its_term_at_once_unless_it_dials_again() {
+    for (dials_again, is_swamped, ends) in [
+        (false, false, true),
+        (true, false, false),
+        (false, true, false),
+    ] {
+        let mut world = World::serving(9);
+        world.script(0..9, |it| it.is_swamped = is_swamped);
+        world.run(1000);
+        world.await_anchors(1000);
+        let (old, term) = (world.sequencer().unwrap(), world.stamp().term);
+        let (id, leader) = (world.nodes[old].boot.id, world.leader().unwrap());
+        world.stop_nodes([old]);
+        world.run(5);
+        world.disconnect(id);
+        world.run(50);
+        if dials_again {
+            world.send_as(id, leader, ToRegistry::Ping { id: 0 });
+        }
+        // The rest of its time, a tick and a commit.
+        world.run(50 + 20 + 75);
+        assert_eq!(world.stamp().term > term, ends);
+    }
+}
+
+#[test]
 fn failed_sequencers_go_last_and_terms_slow_down_when_all_fail() {
     let mut world = World::serving(5);
     world.script(0..5, |it| it.anchors = false);

@@ -69,12 +69,15 @@ pub(super) struct Driver {
     vote_checks: Vec<(kedge_registry::VoteCheck, oneshot::Sender<bool>)>,
     cluster: ClusterId,
     last_lease: Option<Lease>,
+    /// The other slots, with their addresses.
+    others: Vec<(u8, String)>,
+    term_led: Option<u64>,
 }
 
 impl Driver {
     pub(super) fn new(
         mut registry: Registry,
-        network: Network,
+        (network, others): (Network, Vec<(u8, String)>),
         disks: Disks,
         keyring: Arc<Keyring>,
         notary: Workers,
@@ -89,6 +92,8 @@ impl Driver {
             courier: Courier::start(network.clone())?,
             cluster: registry.cluster(),
             last_lease: None,
+            others,
+            term_led: None,
             registry,
             network,
             disks,
@@ -125,6 +130,7 @@ impl Driver {
             while let Some(output) = self.registry.poll(clock) {
                 self.act(output);
             }
+            self.expect_backlog();
             self.report();
             self.answer_vote_checks();
             if let Some(view) = self.registry.committed_view()
@@ -334,6 +340,16 @@ impl Driver {
         self.network.reply(to, wire::encode(message).into());
     }
 
+    /// A new term's first blocks are carried on links that have been idle since the last one's.
+    fn expect_backlog(&mut self) {
+        let term = self.registry.term_led();
+        if std::mem::replace(&mut self.term_led, term) != term && term.is_some() {
+            for (slot, address) in &self.others {
+                self.network.expect_backlog_to_slot(*slot, address);
+            }
+        }
+    }
+
     fn answer_vote_checks(&mut self) {
         for (mut check, reply) in std::mem::take(&mut self.vote_checks) {
             match self.registry.has_vote(&mut check) {
@@ -362,10 +378,10 @@ impl Driver {
 }
 
 /// Every replica dials every other, so one direction of a broken path, or one right address, is enough.
-pub(super) async fn keep_links(network: Network, own: u8, addresses: Vec<String>) {
+pub(super) async fn keep_links(network: Network, others: Vec<(u8, String)>) {
     loop {
-        for (slot, address) in (0..).zip(&addresses).filter(|(slot, _)| *slot != own) {
-            network.reach_slot(slot, address);
+        for (slot, address) in &others {
+            network.reach_slot(*slot, address);
         }
         tokio::time::sleep(LINK_CHECK).await;
     }
