@@ -5,6 +5,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Decisions
 | Entry | Release | Status |
 |---|---|---|
+| [A deaf leader's floor](../a-deaf-leaders-floor.md) | 0.8.0 | current |
 | [Cluster time: every rule](../evidence/time-in-detail.md) | 0.7.0 | current |
 | [The registry's consensus: every rule](../evidence/registry-in-detail.md) | 0.7.0 | current |
 | [Starved servers](../starved-servers.md) | 0.5.0 | current |
