@@ -71,7 +71,13 @@ fn the_guide_makes_a_cluster_that_survives_the_loss_of_a_region() {
         assert!(bash.exit().is_none(), "{}", transcript());
         folder.path().join("finished").exists()
     });
-    assert!(transcript().contains("\nSAFE"), "{}", transcript());
+    for said in [
+        "\nSAFE",
+        "it can wait for every member, unless all but 1 have kept running\n",
+        "it needs two witnesses and a majority of the members\n",
+    ] {
+        assert!(transcript().contains(said), "{}", transcript());
+    }
 
     let admin = folder.path().join("prod/admin.toml");
     let status = || {

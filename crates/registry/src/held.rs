@@ -76,6 +76,7 @@ pub trait Held {
             blocked: Some(HELD.into()),
             called: None,
             restart_would_wait: false,
+            restart_spares: None,
             view,
             ..status
         }

@@ -220,7 +220,14 @@ pub(crate) fn would_wait(state: &State, answer: impl Fn(&NodeId) -> Option<Answe
     !verdict.awaited().is_empty()
 }
 
-/// The state's view is the `proven` one, with what was ordered since the doubt arose.
+/// How many members may be off or have restarted at a cold start, before the roll call waits for any.
+pub(crate) fn spare_at_a_restart(state: &State) -> usize {
+    let (view, is_witnessed) = (&state.view, state.witnesses().are_in_force());
+    with_call(state, view, Occasion::ColdStart, is_witnessed, |it| {
+        it.spare()
+    })
+}
+
 fn decide(
     state: &State,
     proven: &View,
@@ -228,13 +235,25 @@ fn decide(
     has_witnesses_word: bool,
     answer: impl Fn(&NodeId) -> Option<Answer>,
 ) -> Verdict {
-    let call = Call {
+    let proof = proofs(proven);
+    with_call(state, proven, occasion, has_witnesses_word, |call| {
+        call.decide(|node| proof(node, answer(node)))
+    })
+}
+
+/// The state's view is the `proven` one, with what was ordered since the doubt arose.
+fn with_call<T>(
+    state: &State,
+    proven: &View,
+    occasion: Occasion,
+    has_witnesses_word: bool,
+    ask: impl FnOnce(&Call) -> T,
+) -> T {
+    ask(&Call {
         occasion,
         roster: &Roster::as_ordered_since(proven, &state.view),
         past: &state.past(proven),
         has_witnesses_word,
         excuses_absent: state.view.policy.excuses_absent,
-    };
-    let proof = proofs(proven);
-    call.decide(|node| proof(node, answer(node)))
+    })
 }

@@ -121,6 +121,21 @@ impl Call<'_> {
         }
     }
 
+    /// How many members, whichever they are, may be off or have restarted, and none be awaited.
+    pub fn spare(&self) -> usize {
+        let mut members = Vec::from_iter(self.roster.unrevoked());
+        self.past.sort_by_need(&mut members);
+        let does_without = |&count: &usize| {
+            let ran_on = BTreeSet::from_iter(&members[count..]);
+            let verdict = self.decide(|node| match ran_on.contains(node) {
+                true => Heard::RanOn,
+                false => Heard::Nothing,
+            });
+            verdict.leave.is_some()
+        };
+        Vec::from_iter(1..=members.len()).partition_point(does_without)
+    }
+
     /// † The unrevoked members of every other view that is known. The chosen one may be from a time when they were
     /// out, and they may have been let back since.
     fn members_elsewhere(&self, known: &[Roster], logged: &[NodeId]) -> BTreeSet<NodeId> {

@@ -17,6 +17,7 @@ use crate::{
     },
     census::Seated,
     lead::may_have_a_rival,
+    roll::spare_at_a_restart,
 };
 
 /// The other replicas repeat their word of a clone twice in this time.
@@ -72,6 +73,7 @@ impl Registry {
             called: None,
             restart_would_wait: state.view.format >= Format::V8
                 && self.census.would_hold_up_a_restart(state, self.now()),
+            restart_spares: (state.view.format >= Format::V8).then(|| spare_at_a_restart(state)),
             nodes: (state.view.slots.values())
                 .map(|slot| self.node(slot))
                 .collect(),

@@ -113,6 +113,7 @@ fn summary(overview: &Overview) -> String {
          Log:       height {}, epoch {}, sequencer {sequencer}, secret's hash {}\n\
          Clients:   {clients}\n\
          Rollbacks: {}\n\
+         Restarts:  {}\n\
          Format:    {}\n",
         nodes.len(),
         margin.members_storing,
@@ -121,6 +122,7 @@ fn summary(overview: &Overview) -> String {
         overview.epoch,
         secret.map_or("none".into(), |hash| format!("{hash:.16}")),
         overview.guarantee.explain(),
+        overview.restarts,
         overview.format,
     )
 }

@@ -89,6 +89,9 @@ pub struct Status {
     /// Whether a cold start would wait for members that are silent now, although the rest ran on.
     #[serde(with = "kedge_core::format::since_8")]
     pub restart_would_wait: bool,
+    /// How many members, whichever they are, may be off or have restarted at a cold start, before any is awaited.
+    #[serde(with = "kedge_core::format::since_8")]
+    pub restart_spares: Option<usize>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -65,6 +65,11 @@ impl Past {
         !self.has_holes && are_too_few(self.others(&has_run_on))
     }
 
+    /// Puts those first that [`Self::vouches`] can least do without.
+    pub(super) fn sort_by_need(&self, nodes: &mut [NodeId]) {
+        nodes.sort_by_key(|node| self.members.get(node).map(|it| it.fewest));
+    }
+
     /// Whether a group that has declared this one dead had to [hear](Roster::binds_a_rival) a node that `has_run_on`.
     pub(super) fn rules_out_a_rival(&self, has_run_on: impl Fn(&NodeId) -> bool) -> bool {
         let others = || self.others(&has_run_on);

@@ -58,6 +58,8 @@ pub struct Overview {
     /// Whether the admins have signed that it waits for none.
     pub excuses_absent: bool,
     pub guarantee: Guarantee,
+    /// What it would wait for after a restart of the registry.
+    pub restarts: String,
     pub witnesses: Vec<WitnessStatus>,
     /// How many named keys are to be destroyed.
     pub doomed_keys: u64,
@@ -139,6 +141,7 @@ impl Overview {
             awaited: status.awaited(),
             excuses_absent: status.view.policy.excuses_absent,
             guarantee: Guarantee::of(status),
+            restarts: roll::explain_restarts(status),
             witnesses: status.witnesses.each.clone(),
             doomed_keys: keys::count_doomed(status),
             overdue_apps: keys::count_overdue_apps(status),

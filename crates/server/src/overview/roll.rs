@@ -86,6 +86,21 @@ pub(super) fn way_past_a_removal(status: &Status) -> &'static str {
     }
 }
 
+/// What a restart of the registry would wait for, besides a majority.
+pub(super) fn explain_restarts(status: &Status) -> String {
+    let wait = "once most replicas have stopped, it";
+    match (Guarantee::of(status), status.restart_spares) {
+        (Guarantee::Witnesses, _) => {
+            format!("{wait} needs two witnesses and a majority of the members")
+        }
+        (Guarantee::RunningNodes, _) => format!("{wait} needs a majority of the members"),
+        (Guarantee::RollCall, None | Some(0)) => format!("{wait} can wait for every member"),
+        (Guarantee::RollCall, Some(spare)) => {
+            format!("{wait} can wait for every member, unless all but {spare} have kept running")
+        }
+    }
+}
+
 /// Only a note, since the silent members have their own finding.
 pub(super) fn of_a_restart(status: &Status) -> Option<Finding> {
     let is_waiting = status.blocked.is_some() || status.recovery.is_some();

@@ -188,3 +188,41 @@ fn a_status_says_beforehand_whether_a_restart_would_wait() {
         assert_eq!(awaited_without(&mut world, &[]) > 0, would_wait);
     }
 }
+
+#[test]
+fn a_status_says_how_many_members_a_restart_can_do_without() {
+    let plain = || World::serving(7);
+    let with_minimum_4 = || {
+        let mut world = World::with_replicas(5);
+        world.until(5000, |it| it.leader().is_some());
+        set_minimum(&mut world, 4);
+        world.with_members(7)
+    };
+    // Only the later members have joined under it.
+    let raised = || {
+        let mut world = World::serving(3);
+        set_minimum(&mut world, 4);
+        grow_to(&mut world, 7);
+        world
+    };
+    let after_a_removal = || {
+        let mut world = World::serving(7);
+        world.must(Action::Remove(vec![world.nodes[6].id()]));
+        world.stop_nodes([6]);
+        world.until(3000, |it| it.members() == 6);
+        world
+    };
+    let cases: [(&dyn Fn() -> World, usize); 4] = [
+        (&plain, 1),
+        (&with_minimum_4, 2),
+        (&raised, 1),
+        (&after_a_removal, 0),
+    ];
+    for (make, spare) in cases {
+        assert_eq!(make().ask_status().restart_spares, Some(spare));
+        for off in [spare, spare + 1] {
+            let awaited = awaited_without(&mut make(), &Vec::from_iter(0..off));
+            assert_eq!(awaited > 0, off > spare, "{off} off, and {spare} to spare");
+        }
+    }
+}
