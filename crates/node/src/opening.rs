@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use kedge_core::log::Highest;
+use kedge_core::log::{Block, Highest};
 use kedge_store::{DiskError, Tolerate};
 
 use crate::{context::Context, job::Unopened};
@@ -15,6 +15,8 @@ const RETRY: Duration = Duration::from_secs(1);
 const TRIES_WITH_MAJORITY: u32 = 5;
 /// Without one, every disk may have bad sectors of its own, and the nodes then pool their records.
 const TRIES_ALONE: u32 = 120;
+/// A sequencer makes about four while none is anchored.
+const MAX_EARLY_BLOCKS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Opening {
@@ -24,6 +26,32 @@ pub(crate) struct Opening {
     sequenced_at: Option<Duration>,
     /// Of a file that must be read or written first.
     pub obstacle: Option<DiskError>,
+    pub early: EarlyBlocks,
+}
+
+/// The empty blocks with which a term has begun while the store opened. The majority may be waiting for this node to
+/// store them, and to fetch them would take two round trips.
+#[derive(Default)]
+pub(crate) struct EarlyBlocks {
+    term: u64,
+    blocks: Vec<Block>,
+}
+
+impl EarlyBlocks {
+    pub fn keep(&mut self, term: u64, block: &Block) {
+        if std::mem::replace(&mut self.term, term) != term {
+            self.blocks.clear();
+        }
+        let is_new = self.blocks.iter().all(|it| it.head() != block.head());
+        if block.is_empty() && is_new && self.blocks.len() < MAX_EARLY_BLOCKS {
+            self.blocks.push(block.clone());
+        }
+    }
+
+    /// None if their term has ended, as if they had come only now.
+    pub fn in_term(self, term: u64) -> impl Iterator<Item = Block> {
+        self.blocks.into_iter().filter(move |_| self.term == term)
+    }
 }
 
 struct Failure {

@@ -254,6 +254,23 @@ mod tests {
         assert!(took.is_some(), "it waits for the first region");
     }
 
+    /// The nodes need about 1.1 s to get their keys. Once a store is open, they need a round trip each to check it, to
+    /// acknowledge the first blocks and anchor them, and for a write. Fetching those blocks would take two more.
+    #[test]
+    fn a_store_that_is_slow_to_open_delays_a_second_region_by_no_more_than_that() -> Checked {
+        let open = 3 * SECOND;
+        for seed in 0..3 {
+            let mut world = three_regions(5, (Format::NEWEST, Leave::Witnesses), seed)?;
+            (world.nodes()).for_each(|it| world.machines[it].open_delay = open);
+            let took = outage_in(world, [0, 1, 1])?;
+            assert!(
+                took.is_some_and(|it| it < open + SECOND * 31 / 20),
+                "{took:?}"
+            );
+        }
+        Ok(())
+    }
+
     /// Servers that have gone on without the rest, and have acknowledged a write.
     struct Rivals {
         world: World,

@@ -4,7 +4,11 @@ use std::{mem, time::Duration};
 
 use kedge_core::session::Stamp;
 
-use crate::{knowledge::Known, opening::Opening, write::ledger::Ledger};
+use crate::{
+    knowledge::Known,
+    opening::{EarlyBlocks, Opening},
+    write::ledger::Ledger,
+};
 
 #[derive(Default)]
 pub(super) enum Disk {
@@ -13,7 +17,7 @@ pub(super) enum Disk {
     Locked,
     Opening(Opening, Glance),
     /// The store is open, but it may yet show that the registry was rolled back.
-    Unchecked(Ledger, LogEnd),
+    Unchecked(Ledger, LogEnd, EarlyBlocks),
     /// A confirm that began after the store opened has found the registry not behind it. Only this state acknowledges.
     Checked(Ledger),
     /// A recovery has given up its keys. It is set aside at `empty_at`, unless another recovery wants it first.
@@ -41,14 +45,14 @@ pub(super) enum LogEnd {
 impl Disk {
     pub fn ledger(&self) -> Option<&Ledger> {
         match self.contents() {
-            Self::Unchecked(ledger, _) | Self::Checked(ledger) => Some(ledger),
+            Self::Unchecked(ledger, ..) | Self::Checked(ledger) => Some(ledger),
             _ => None,
         }
     }
 
     pub fn ledger_mut(&mut self) -> Option<&mut Ledger> {
         match self.contents_mut() {
-            Self::Unchecked(ledger, _) | Self::Checked(ledger) => Some(ledger),
+            Self::Unchecked(ledger, ..) | Self::Checked(ledger) => Some(ledger),
             _ => None,
         }
     }
@@ -97,7 +101,7 @@ impl Disk {
     fn log_end(&self) -> LogEnd {
         match self {
             Self::Locked => LogEnd::Unreadable,
-            Self::Opening(_, Glance { log_end, .. }) | Self::Unchecked(_, log_end) => *log_end,
+            Self::Opening(_, Glance { log_end, .. }) | Self::Unchecked(_, log_end, _) => *log_end,
             Self::Checked(_) => LogEnd::Confirmed,
             Self::GivenUp { was, .. } => was.log_end(),
         }
@@ -135,19 +139,21 @@ impl Disk {
     }
 
     pub fn on_opened(&mut self, ledger: Ledger) {
-        *self.contents_mut() = Self::Unchecked(ledger, self.log_end());
+        let early = self.opening_mut().map(|it| mem::take(&mut it.early));
+        *self.contents_mut() = Self::Unchecked(ledger, self.log_end(), early.unwrap_or_default());
     }
 
     /// The registry is not behind what this node knew when the confirm began.
     pub fn on_confirmed(&mut self, known: &Known) {
         let state = self.contents_mut();
-        if let Self::Opening(_, Glance { log_end, .. }) | Self::Unchecked(_, log_end) = state
+        if let Self::Opening(_, Glance { log_end, .. }) | Self::Unchecked(_, log_end, _) = state
             && known.log_end.map(LogEnd::Read) == Some(*log_end)
         {
             *log_end = LogEnd::Confirmed;
         }
         *state = match mem::take(state) {
-            Self::Unchecked(mut ledger, _) if known.store.is_some() => {
+            Self::Unchecked(mut ledger, _, early) if known.store.is_some() => {
+                (early.in_term(known.memory.term)).for_each(|block| ledger.add(block));
                 ledger.repeat_ack();
                 Self::Checked(ledger)
             }
