@@ -1,6 +1,9 @@
 //! The few peers that this node pings, to learn whom it can reach when the tree fails it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kedge_core::{
     ids::IncarnationId,
@@ -134,6 +137,15 @@ impl Contacts {
     /// Those to whom a link is probably open.
     pub fn warm(&self, cx: &Context) -> Seats {
         self.seats(|it| it.answered.is_some(), cx)
+    }
+
+    /// Those, and in each region that has none, the ones that are being dialled. A new boot has had no time to answer.
+    pub fn warmest(&self, cx: &Context) -> Seats {
+        let (mut warm, region) = (self.warm(cx), |seat| &cx.view.slots[&seat].region);
+        let regions = BTreeSet::from_iter(warm.iter().map(region));
+        let called = self.seats(|_| true, cx);
+        warm.extend(called.iter().filter(|&it| !regions.contains(region(it))));
+        warm
     }
 
     fn seats(&self, counts: impl Fn(&Contact) -> bool, cx: &Context) -> Seats {

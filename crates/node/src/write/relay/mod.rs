@@ -145,7 +145,7 @@ impl Relay {
             return;
         }
         let children = self.children.get_or_insert_with(|| {
-            let warm = self.warm.get_or_insert_with(|| self.contacts.warm(cx));
+            let warm = self.warm.get_or_insert_with(|| self.contacts.warmest(cx));
             tree::split(&self.route, warm, &cx.region, &cx.view)
         });
         pass_down(children, spread, cx);
