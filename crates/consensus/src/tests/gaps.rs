@@ -176,3 +176,24 @@ fn a_demoted_voter_that_has_run_on_is_no_newcomer() {
     world.settle();
     assert_eq!(gaps(&mut world, 2), 0);
 }
+
+#[test]
+fn a_newcomer_gets_the_entries_behind_its_snapshot_before_it_has_acknowledged_that() {
+    for seed in 0..8 {
+        let mut world = without(5, &[0, 1], seed);
+        let leader = world.leader().unwrap();
+        let newcomer = 5 - leader;
+        world.kill(newcomer);
+        assert!(world.propose(leader, 1, 0));
+        world.run(ms(10));
+        let proposed = world.replica(leader).proposed_through().unwrap();
+        world.hold(move |from, _, body| {
+            matches!(body, Body::Raft(it) if from == newcomer && matches!(it.kind, RaftKind::Appended { .. }))
+        });
+        world.restart(newcomer);
+        let took = world.until(|world| world.replica(newcomer).durable() >= proposed);
+        assert!(took < ms(900), "{took:?}");
+        world.release();
+        world.settle();
+    }
+}
