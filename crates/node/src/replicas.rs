@@ -215,6 +215,11 @@ impl Replicas {
         } else {
             PING_PERIOD
         };
+        // After the registry's restart, a far replica may be the first to say that it is ready.
+        let has_returned = |it: &Replica| it.returned.is_some_and(|at| cx.now < at + PENALTY);
+        if self.slots.iter().any(has_returned) && self.slots.iter().any(|it| it.is_excused) {
+            self.ping_every(EAGER_PING_PERIOD, cx);
+        }
         self.ping_every(period, cx);
     }
 

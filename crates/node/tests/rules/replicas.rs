@@ -301,3 +301,20 @@ fn far_from_a_quorum_a_cut_is_noticed_sooner_the_steadier_the_pongs_were() {
     assert!(steady <= Duration::from_millis(70), "{steady:?}");
     assert!(steady < unsteady, "{steady:?}, {unsteady:?}");
 }
+
+#[test]
+fn the_near_replica_is_soon_asked_again_if_a_far_one_was_ready_first() {
+    let mut script = Script::serving();
+    script.pass(2 * SECOND);
+    pongs(&mut script, &[NEAR, FAR], false);
+    pongs(&mut script, &[FAR], true);
+    let since = script.now;
+    script.await_new(|output| match output {
+        Output::Registry {
+            slot: NEAR,
+            message: ToRegistry::Ping { .. },
+        } => Some(()),
+        _ => None,
+    });
+    assert!(script.now - since <= Duration::from_millis(110));
+}
