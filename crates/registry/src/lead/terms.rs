@@ -302,9 +302,10 @@ impl Terms {
             return false;
         };
         let patience = 1 << self.failures.saturating_sub(1);
-        // It has tried too, and reached nobody of them. An earlier report is about the term before its own.
-        let has_tried = self.term == self.inherited
-            || graph.stuck_at(current.seat) >= Some(self.began_at + TREE_QUIET_AFTER);
+        // It has tried too, and reached nobody of them. An earlier report is about the term before its own, or about
+        // a wait that an anchor has ended.
+        let tried_from = Some(self.began_at + TREE_QUIET_AFTER).max(cx.census.anchored_at);
+        let has_tried = self.term == self.inherited || graph.stuck_at(current.seat) >= tried_from;
         let allowed = match cx.state().is_on_probation() {
             true => FIRST_ANCHOR_TAKES,
             false => UNLINKED_FOR,

@@ -1,4 +1,4 @@
-use kedge_core::session::{Confirm, ToRegistry};
+use kedge_core::session::{Confirm, Links, ToRegistry};
 use kedge_registry::admin::{Action, Revocation};
 
 use crate::world::World;
@@ -253,4 +253,44 @@ fn a_leader_whose_links_keep_breaking_stands_aside_until_they_hold() {
     let other = world.leader().unwrap();
     world.kill_replica(other);
     world.until(20_000, |it| it.leader() == Some(leader));
+}
+
+/// After a cold start the nodes are stuck until the first anchor, and the backlog then holds up the second.
+#[test]
+fn reports_from_before_the_last_anchor_do_not_show_a_sequencer_to_be_cut_off() {
+    for is_stale in [true, false] {
+        let mut world = World::serving(9);
+        let (sequencer, term) = (world.sequencer().unwrap(), world.stamp().term);
+        let report_it_apart = |world: &mut World| {
+            let view = world.view();
+            let own = view.seat_of(&world.nodes[sequencer].boot.id);
+            for node in 0..9 {
+                let seats = view.slots.keys().copied();
+                let links = Links {
+                    id: 0,
+                    epoch: view.epoch,
+                    answered: (seats.filter(|&it| node != sequencer && Some(it) != own)).collect(),
+                    is_unchecked: false,
+                    was_paused: false,
+                    tail_version: None,
+                    remembered: None,
+                    later_term: None,
+                };
+                world.send(node, ToRegistry::Links(links));
+            }
+        };
+        if is_stale {
+            report_it_apart(&mut world);
+            world.run(30);
+        }
+        let height = world.stamp().head.height;
+        world.until(400, |it| it.stamp().head.height > height);
+        world.script([sequencer], |it| it.anchors = false);
+        world.run(400);
+        if !is_stale {
+            report_it_apart(&mut world);
+        }
+        world.run(500);
+        assert_eq!(world.stamp().term == term, is_stale);
+    }
 }
