@@ -78,3 +78,17 @@ fn a_restart_does_not_undo_an_admins_removal() {
         assert_eq!(world.denial(4), Some(Refusal::Removed));
     }
 }
+
+#[test]
+fn a_boot_that_registered_before_its_replica_met_the_others_need_not_ask_again() {
+    let mut world = World::serving(3);
+    world.replicas[2].is_cut_off = true;
+    world.start_replica(2);
+    world.reboot(2);
+    world.run(600);
+    world.nodes[2].script.withholds_registration = true;
+    world.run(100);
+    assert!(!holds_slot(&world, 2));
+    world.replicas[2].is_cut_off = false;
+    world.until(1500, |it| holds_slot(it, 2));
+}
