@@ -44,22 +44,19 @@ fn the_winner_dies_just_after_the_anchor() -> Result<()> {
     the_winner_dies_at(Step::Anchored)
 }
 
+/// The disks may be old ones, whose claim has had other founders since.
 #[test]
-fn the_registry_loses_power_with_a_claim_that_is_lost_or_one_that_lasts() -> Result<()> {
-    let cut_its_power = |cluster: &mut Cluster| {
-        let replicas = cluster.replicas();
-        cluster.kill_servers(&replicas);
-        cluster.start_servers(&replicas)
-    };
-    the_winner_dies_and(Step::Claimed, cut_its_power)?;
-    the_winner_dies_and(Step::OnOneMoreDisk, cut_its_power)
+fn after_the_registry_loses_power_only_an_anchored_secret_lasts() -> Result<()> {
+    [Step::Claimed, Step::OnOneMoreDisk, Step::Anchored]
+        .into_iter()
+        .try_for_each(|step| the_winner_dies(step, true))
 }
 
 fn the_winner_dies_at(step: Step) -> Result<()> {
-    the_winner_dies_and(step, |_| Ok(()))
+    the_winner_dies(step, false)
 }
 
-fn the_winner_dies_and(step: Step, then: fn(&mut Cluster) -> Result<()>) -> Result<()> {
+fn the_winner_dies(step: Step, registry_loses_power: bool) -> Result<()> {
     // Two holders are then never a majority, and four survivors are enough.
     let mut cluster = Cluster::prepare(Spec {
         min_nodes: 4,
@@ -93,18 +90,19 @@ fn the_winner_dies_and(step: Step, then: fn(&mut Cluster) -> Result<()>) -> Resu
         assert_eq!(cluster.operator.status()?["margin"]["members"], 0);
         assert_gets_nothing(&cluster.plain(&app, survivors[0])?);
     }
-    then(&mut cluster)?;
+    if registry_loses_power {
+        let replicas = cluster.replicas();
+        cluster.kill_servers(&replicas);
+        cluster.start_servers(&replicas)?;
+    }
     cluster.mend_network()?;
     for &node in &nodes {
         cluster[node].shim().set_disk_full(false)?;
     }
     cluster.wait_serving(&survivors)?;
     let anchored = named_hash(&cluster)?;
-    assert_eq!(
-        anchored == claim,
-        step >= Step::OnOneMoreDisk,
-        "whether the first claim lasted"
-    );
+    let lasts = step >= Step::OnOneMoreDisk && (step == Step::Anchored || !registry_loses_power);
+    assert_eq!(anchored == claim, lasts, "whether the first claim lasted");
     let library = cluster.library(&app)?;
     put(&library, "first", "kept")?;
 
@@ -123,7 +121,7 @@ fn the_winner_dies_and(step: Step, then: fn(&mut Cluster) -> Result<()>) -> Resu
         assert_eq!(hash_on_disk(&cluster, node)?, Some(anchored));
     }
     let wiped = cluster[winner].metric("kedge_claims_wiped")?;
-    assert_eq!(wiped, f64::from(step == Step::OnItsDisk));
+    assert_eq!(wiped, f64::from(step >= Step::OnItsDisk && !lasts));
     cluster.check()?.assert_promises_kept();
     Ok(())
 }
