@@ -5,6 +5,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Decisions
 | Entry | Release | Status |
 |---|---|---|
+| [Saying what a restart would wait for](../saying-what-a-restart-waits-for.md) | 0.8.0 | current |
 | [Ten tasks from the manual](../ten-tasks-from-the-manual.md) | 0.7.0 | current |
 | [The manual's words](../the-manuals-words.md) | 0.5.0 | current |
 | [Request ids, slow requests and usage](../request-ids-and-slow-requests.md) | 0.5.0 | current |

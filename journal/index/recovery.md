@@ -5,6 +5,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Decisions
 | Entry | Release | Status |
 |---|---|---|
+| [A second region's restart, trip by trip](../a-second-region-trip-by-trip.md) | 0.8.0 | current |
 | [A model of the roll call](../a-model-of-the-roll-call.md) | 0.8.0 | current |
 | [Three seconds after a second region returns](../three-seconds.md) | 0.7.0 | current |
 | [One guarantee against rollbacks](../the-guarantee.md) | 0.7.0 | current |
@@ -36,6 +37,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [`status` advised away the last whole disks](../bugs/status-advised-away-the-last-whole-disks.md) | 0.8.0 | current |
 | [Replicas that were declared dead run on with most members](../bugs/replicas-that-were-declared-dead-run-on.md) | 0.8.0 | current |
 | [One lost disk took an accepted loss](../bugs/one-lost-disk-took-an-accepted-loss.md) | 0.8.0 | current |
+| [Old reports ended the first term after a restart](../bugs/old-reports-ended-the-first-term.md) | 0.8.0 | current |
 | [Old replicas advised a needless loss](../bugs/old-replicas-advised-a-needless-loss.md) | 0.8.0 | current |
 | [Old disks had other members, and another minimum](../bugs/old-disks-had-other-members.md) | 0.8.0 | current |
 | [Late news spoilt a plain recovery](../bugs/late-news-spoilt-a-plain-recovery.md) | 0.8.0 | current |
