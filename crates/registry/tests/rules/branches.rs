@@ -469,7 +469,8 @@ fn a_later_view_is_adopted_although_its_node_has_yet_to_get_the_keys_in_it() {
     world.script(0..3, |it| it.opens = false);
     [0, 2].into_iter().for_each(|node| drop(world.reboot(node)));
     world.submit(&order, 40);
-    assert_eq!(world.view().key_generation, 9);
+    // It tries those from the adopted view's last.
+    assert_eq!(world.view().key_generation, 9 + 8);
 }
 
 #[test]

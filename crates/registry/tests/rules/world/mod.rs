@@ -286,6 +286,7 @@ impl World {
             applied: None,
             blocks: Vec::new(),
             unproven: None,
+            saved: None,
             keying: None,
             other_tip: None,
             script: Script::default(),

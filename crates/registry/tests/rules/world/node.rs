@@ -34,6 +34,8 @@ pub struct Node {
     pub blocks: Vec<Header>,
     /// Shown to a recovery beside `view`.
     pub unproven: Option<SignedView>,
+    /// The last of its views that is on probation, and the one from before, which a real node would still have saved.
+    pub saved: Option<(ViewSeal, Option<SignedView>)>,
     pub keying: Option<kedge_core::keying::Keying>,
     pub script: Script,
 }
@@ -233,6 +235,21 @@ impl Node {
         }
         boot.stamp = Some(stamp);
         boot.confirmed_since.get_or_insert(now);
+        let before = self.saved_view();
+        self.follow(confirmed);
+        let on_probation = |it: &&SignedView| it.view.branches.on_probation(stamp.stored).is_some();
+        let unproven = self.view.as_ref().filter(on_probation);
+        self.saved = unproven.map(|it| (it.seal.unverified().clone(), before));
+    }
+
+    fn saved_view(&self) -> Option<SignedView> {
+        match (&self.saved, &self.view) {
+            (Some((seal, saved)), Some(view)) if view.seal.unverified() == seal => saved.clone(),
+            _ => self.view.clone(),
+        }
+    }
+
+    fn follow(&mut self, confirmed: &Confirmed) {
         let next = match confirmed.view.clone() {
             None => return,
             Some(ViewUpdate::Whole(signed)) => signed,
@@ -403,10 +420,13 @@ impl Node {
             other_tip: self.other_tip.clone(),
             key_generation: None,
         };
+        let view = self.saved_view();
+        let seal = |it: &SignedView| it.seal.unverified().clone();
+        let newer = (self.view.clone()).filter(|it| Some(seal(it)) != view.as_ref().map(seal));
         ToRegistry::Fenced(Box::new(Fenced {
             attempt,
-            view: self.view.clone(),
-            unproven: self.unproven.clone(),
+            view,
+            unproven: self.unproven.clone().or(newer),
             keying: self.keying.clone(),
             stamp: self.boot.stamp,
             disk: (!self.boot.keys.is_empty() && self.script.opens).then_some(disk),
