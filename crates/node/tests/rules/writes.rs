@@ -3,6 +3,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use kedge_core::{
+    custody::CustodyChange,
     error::Code,
     format::Format,
     ids::{Hash, Nonce},
@@ -11,6 +12,7 @@ use kedge_core::{
     session::{ToNode, ToRegistry},
     status::Refusal,
     view::Change,
+    witnesses::{Witness, Witnesses},
     write::{Action, Condition, Outcome, Receipt, Write, WriteId},
 };
 use kedge_node::{Ask, Event, Message, Output, Reply, Request};
@@ -149,6 +151,40 @@ fn a_lone_write_is_carried_before_anyone_has_stored_it() {
         Output::Registry { message: ToRegistry::Carry { blocks, .. }, .. } if blocks.iter().any(|it| it.head == block.head())
     )));
     assert!(!script.has_asked_to_anchor());
+}
+
+/// They hear only of new versions, so a recovery would not wait for it, and this node would object afterwards.
+#[test]
+fn with_witnesses_a_refused_write_is_carried_only_before_one_that_applies() {
+    for has_witnesses in [false, true] {
+        let mut script = Script::serving();
+        let witness = Witness {
+            id: Default::default(),
+            address: String::new(),
+        };
+        let witnesses = Witnesses {
+            members: Vec::from_iter(has_witnesses.then_some(witness)),
+            ..Witnesses::default()
+        };
+        script.change_policy(PolicyChange::Custody(CustodyChange::Witnesses(witnesses)));
+        script.begin_term(ME);
+        let is_carried = |script: &Script, block: &Block| {
+            script.outputs.iter().any(|output| matches!(
+                output,
+                Output::Registry { message: ToRegistry::Carry { blocks, .. }, .. } if blocks.iter().any(|it| it.head == block.head())
+            ))
+        };
+        let refused = Write::new("name", Action::put("value"), Condition::Version(7));
+        let birth = script.stamp.head.height;
+        request(&mut script, refused, 1, birth);
+        script.pass(MOMENT);
+        let block = script.last_block().unwrap();
+        assert!(block.entries().len() == 0 && !block.is_empty());
+        assert_eq!(is_carried(&script, &block), !has_witnesses);
+        request_write(&mut script);
+        script.pass(10 * MOMENT);
+        assert!(is_carried(&script, &block));
+    }
 }
 
 #[test]
@@ -437,6 +473,10 @@ fn request_write_of(script: &mut Script, name: &str, nonce: u128) {
 
 fn request_write_born(script: &mut Script, name: &str, nonce: u128, birth: u64) {
     let write = Write::new(name, Action::put("value"), Condition::Always);
+    request(script, write, nonce, birth);
+}
+
+fn request(script: &mut Script, write: Write, nonce: u128, birth: u64) {
     script.handle(Event::Request(Request::Write {
         token: 0,
         caller: Arc::new(caller()),

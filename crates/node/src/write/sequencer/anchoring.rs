@@ -143,7 +143,7 @@ impl Anchoring {
         }
     }
 
-    /// Sends every block that the registry has not heard of, or none: it takes only a whole chain.
+    /// Sends every block that the registry has not heard of, up to the last write, or none: it takes only a whole chain.
     pub fn carry(&mut self, flight: &VecDeque<Block>, tally: &Tally, leader: u8, cx: &mut Context) {
         let above = |height: u64| {
             flight.range(flight.partition_point(|block| block.head().height <= height)..)
@@ -156,9 +156,15 @@ impl Anchoring {
             return;
         }
         let unsent = above(self.carried.0.max(self.stored));
-        if unsent.clone().all(Block::is_empty) {
+        let is_worth_it = |block: &Block| match cx.view.policy.custody.witnesses.is_empty() {
+            true => !block.is_empty(),
+            // † They hear only of new versions. A recovery would not wait for this block, and its holder would object.
+            false => block.entries().len() > 0,
+        };
+        let Some(end) = unsent.clone().rposition(is_worth_it) else {
             return;
-        }
+        };
+        let unsent = unsent.take(end + 1);
         // Half, since the registry lets go of blocks a little after this node does.
         let bytes: usize = above(self.stored).map(|block| block.bytes().len()).sum();
         let limit = if is_far(tally, cx) {
