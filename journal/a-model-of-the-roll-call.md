@@ -65,3 +65,6 @@ Swap the two events, and shift the clocks: the nodes served first, and the admin
 
 I built the rule that stops in both: a node objects, whatever the clocks say, if it has served on a branch that no recovery has heard of. The nodes of the known issue then object.
 But 16 of some 340 other tests that I ran with it fail, 6 of the registry's and 10 scenes. In most, a node that the admins gave up stops the cluster when it returns, with right clocks, and rival admins can do that with each cold start of theirs. That breaks the promise that a stranger stops nothing, so I did not keep it.
+
+Before format 8 froze, I looked for a stored field that would tell the two runs apart. There is none: a field can only hold what its writer has heard, and the two sides exchange nothing. Each party that both reach can be rolled back with the rest, except witnesses, who already end this.
+Adding the nodes' own clocks would only make more hosts lie, and would let one given-up node's fast clock stop the cluster.

@@ -24,3 +24,5 @@ That left one way for two leaders to take one claim. A node repeated it every 30
 **Tests.** `disks_from_the_genesis_give_its_secret_no_other_founders`, `a_new_leader_begins_the_genesis_again` and `a_node_claims_each_secret_once_and_holds_whichever_wins`.
 The roll call's model now finds the loss without one set of founders, and `genesis/founders.rs` shows that the two rules give that, and that each is needed.
 The tester's case stays, as `disks_from_the_genesis_get_other_founders`. It used to give up if the early disks took no write. Now it goes on, and must read the last acknowledged value.
+
+A tester noted that replicas with a genesis file drop such a claim, and take no other. They have gone back, so that takes `recover`, as from a first log: `a_recovery_brings_back_a_secret_whose_claim_such_disks_have_dropped`.

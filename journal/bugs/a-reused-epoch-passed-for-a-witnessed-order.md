@@ -10,6 +10,6 @@
 
 **Cost.** After such a double rollback, `recover` can ask for `--accept-loss` although the log has the order.
 
-**Not looked at.** Four other callers of `has_words_through` compare key nodes' epochs in the same way.
+**Afterwards.** Four other callers of `has_words_through` [had the same mistake](a-recovery-took-its-own-epochs-for-anothers.md), and this fix still trusted the registry's own view.
 
 **Test.** `a_recovery_takes_no_epoch_of_its_own_for_an_order_that_the_witnesses_have`.

@@ -11,6 +11,6 @@ I first meant to cover the whole branch. But a member with a later write should 
 
 **Cost.** An order that the witnesses never confirmed, and only that member has, is now lost without a stop. Its command had said that a rollback could undo it.
 
-**What is left.** A second model found that such a member still objects if it had a block carried that has no write, as for a refused put, in 3 of 3 runs. The witnesses never hear of that block, and the member's mark has no version to show that it is harmless. It is a known issue.
+**Afterwards.** Such a member still objected with [a carried block that has no write](a-carried-block-without-a-write.md).
 
 **Tests.** `a_member_that_outlived_the_others_follows_a_plain_recovery`, and the one after it.

@@ -52,6 +52,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A withdrawn escrow returned after a second recovery](../bugs/a-withdrawn-escrow-returned.md) | 0.8.0 | current |
 | [A roll call lowered a key node's note](../bugs/a-roll-call-lowered-the-note.md) | 0.8.0 | current |
 | [A reused epoch passed for a witnessed order](../bugs/a-reused-epoch-passed-for-a-witnessed-order.md) | 0.8.0 | current |
+| [A recovery took its own epochs for another history's](../bugs/a-recovery-took-its-own-epochs-for-anothers.md) | 0.8.0 | current |
 | [A recovery skipped a node that was let back](../bugs/a-recovery-skipped-a-node-that-was-let-back.md) | 0.8.0 | current |
 | [A recovery dropped endings that a restore keeps](../bugs/a-recovery-dropped-what-a-restore-keeps.md) | 0.8.0 | current |
 | [A read-only folder hid a noted order](../bugs/a-read-only-folder-hid-a-noted-order.md) | 0.8.0 | current |
@@ -69,6 +70,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A client that had lost nothing stayed out](../bugs/a-client-of-an-idle-branch-stayed-out.md) | 0.8.0 | current |
 | [A claimed secret got other founders](../bugs/a-claimed-secret-got-other-founders.md) | 0.8.0 | current |
 | [A certificate outran its entry in the admin log](../bugs/a-certificate-outran-its-entry.md) | 0.8.0 | current |
+| [A carried block without a write stopped a recovered cluster](../bugs/a-carried-block-without-a-write.md) | 0.8.0 | current |
 | [What a tester found in the witnesses](../bugs/what-a-tester-found-in-witnesses.md) | 0.7.0 | current |
 | [Two replicas that ran on unheard took in a third](../bugs/two-replicas-took-in-a-third.md) | 0.7.0 | current |
 | [Three recoveries with poor advice](../bugs/three-recoveries-with-poor-advice.md) | 0.7.0 | current |

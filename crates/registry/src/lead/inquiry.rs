@@ -5,6 +5,7 @@ mod absent;
 mod admins;
 mod copies;
 mod dropped;
+mod epochs;
 mod evidence;
 mod extents;
 mod histories;
@@ -263,6 +264,7 @@ impl Review<'_> {
             state: self.cx.state(),
             recovery: self.recovery,
             own_seal: &self.inquiry.own,
+            doubts_own_view: self.doubts_own_view(),
             panel: &self.panel,
             keep: self.inquiry.keep,
         }

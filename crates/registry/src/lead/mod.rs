@@ -10,6 +10,7 @@ mod genesis;
 mod inquiry;
 mod judging;
 mod rotation;
+mod settling;
 mod terms;
 mod time;
 mod votes;
@@ -39,6 +40,7 @@ use kedge_core::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rotation::Rotation;
+use settling::Settling;
 use terms::Terms;
 pub(crate) use time::{Freshness, Time};
 use window::Window;
@@ -77,6 +79,7 @@ pub(crate) struct Leader {
     holding: BTreeMap<IncarnationId, Hash>,
     departures: Departures,
     endings: Endings,
+    settling: Settling,
     /// Each kind of decision waits for its last proposal, so it is made on the state it will meet.
     in_flight: BTreeMap<Lane, ProposalId>,
 }
@@ -94,6 +97,7 @@ enum Lane {
     Endings,
     Witness,
     Ends,
+    Epochs,
     Voucher,
 }
 
@@ -194,6 +198,7 @@ impl Leader {
             holding: BTreeMap::new(),
             departures: Departures::default(),
             endings: Endings::default(),
+            settling: Settling::default(),
             in_flight: BTreeMap::new(),
         }
     }
@@ -342,6 +347,7 @@ impl Leader {
         self.note_parting_heads(cx);
         self.decide(cx, Lane::Audit, |it, cx| it.audit_heads(cx));
         self.decide(cx, Lane::Slots, |it, cx| it.slot_changes(cx));
+        self.decide(cx, Lane::Epochs, |it, cx| it.settling.review(cx));
         if cx.state().is_open() {
             self.decide(cx, Lane::Ends, |it, cx| it.ends(cx));
             self.decide(cx, Lane::Voucher, |_, cx| voucher(cx));

@@ -22,7 +22,7 @@ use kedge_core::{
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
-use super::{State, ends::UnsureEnd, words::Word};
+use super::{State, ends::UnsureEnd, unsure::UnsureEpochs, words::Word};
 use crate::admin::{Action, When};
 
 /// Old disks are seldom more changes of sequencer behind.
@@ -59,6 +59,8 @@ pub(crate) struct Descent {
     /// Whether members that have run on have shown, on this probation, that no history was left behind.
     #[serde(with = "kedge_core::format::since_8")]
     pub(super) is_vouched: bool,
+    #[serde(with = "kedge_core::format::since_8")]
+    pub(super) unsure: UnsureEpochs,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -83,7 +85,9 @@ impl Leap {
 impl State {
     /// Until its branch has begun, a group proposes nothing else and confirms nothing.
     pub fn needs_branch(&self, group: Option<u64>) -> bool {
-        self.is_open() && self.descent.group != group
+        // † New boots and revocations make epochs in a dispute too, and a recovery would take those for a lost history's.
+        let is_counting = self.view.format >= Format::V8 && self.awaits_a_recovery();
+        (self.is_open() || is_counting) && self.descent.group != group
     }
 
     /// Whether the format was raised since the last group began.
@@ -125,6 +129,10 @@ impl State {
 
     pub fn is_disputed(&self) -> bool {
         !self.descent.objections.is_empty()
+    }
+
+    fn awaits_a_recovery(&self) -> bool {
+        self.is_disputed() && !self.blank && !self.broken && self.recovery.is_none()
     }
 
     /// Whether an order must wait for the end of the probation. A majority may need a removal, or a release, first.
@@ -194,6 +202,7 @@ impl State {
     /// † By chance, so that no other history that leaves from here has the same epochs or terms.
     pub(super) fn branch(&mut self, after: Mark, leap: Leap, cause: Cause) {
         self.descent.group = Some(leap.group);
+        self.keep_unsure_epochs();
         let unsure_term = self.unsure_term();
         self.term += leap.terms;
         let view = Arc::make_mut(&mut self.view);
@@ -238,6 +247,7 @@ impl State {
     pub(super) fn end_probation(&mut self, stored: u64) {
         let is_borne_out = |(_, stamp): &mut (_, Stamp)| stored > stamp.head.height;
         if self.descent.proven.take_if(is_borne_out).is_some() {
+            self.forget_unsure_epochs();
             self.descent.words.clear();
             self.descent.heirs = None;
             self.descent.passed_over.clear();

@@ -84,6 +84,7 @@ impl State {
             }
         }
         self.promote(storers, anchor.floor);
+        self.settle_epochs(anchor.floor);
         self.judge_by(anchor.floor);
         self.release_minimum(anchor.floor);
         self.note_stored_witnesses(anchor.floor);

@@ -34,6 +34,7 @@ mod tenures;
 mod terms;
 mod testimony;
 mod time;
+mod unsure;
 mod witnessed;
 mod words;
 
@@ -224,6 +225,8 @@ pub(crate) enum Command {
     ),
     /// On probation, from format 8: members that have run on vouch for the branch that began in this epoch.
     Vouch(u64),
+    /// From format 8: the epochs up to this one were committed, and so are no longer [unsure].
+    SettleEpochs(u64),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -375,8 +378,9 @@ impl State {
             Command::Migrate(leap, cause) => self.migrate(leap, cause),
             Command::Witness(step) => self.take_witness_step(step),
             Command::Gap(leap) => self.with_new_numbers(|it| it.bridge_gap(leap)),
-            _ if !self.is_open() => {}
             Command::Branch(leap, cause) => self.with_new_numbers(|it| it.start_group(leap, cause)),
+            Command::SettleEpochs(epoch) => self.settle_epochs(epoch),
+            _ if !self.is_open() => {}
             Command::Term { after, sequencer } => self.grant(after, sequencer),
             Command::SettleEnds(term) => self.settle_ends(term),
             Command::Vouch(branch) => self.vouch(branch),
@@ -416,6 +420,7 @@ impl State {
 
     fn next_epoch(&mut self) {
         Arc::make_mut(&mut self.view).epoch += 1;
+        self.note_unsure_epoch();
         self.history.push(std::mem::take(&mut self.batch));
         if self.sequencer.is_some_and(|id| !self.is_member(&id)) {
             self.begin_term(None);

@@ -39,9 +39,11 @@ impl Command {
             Self::Anchor(_, anchor) => routine(Advance::Anchor(anchor)),
             Self::Carry(carry) => routine(Advance::Carry(carry)),
             Self::Time(time_ms) => routine(Advance::Time(*time_ms)),
-            Self::Term { .. } | Self::SettleEnds(_) | Self::Vouch(_) | Self::AuditHeads(_) => {
-                routine(Advance::Nothing)
-            }
+            Self::Term { .. }
+            | Self::SettleEnds(_)
+            | Self::SettleEpochs(_)
+            | Self::Vouch(_)
+            | Self::AuditHeads(_) => routine(Advance::Nothing),
             Self::EndTokens(_) => routine(Advance::Unknown),
             Self::Slots(_)
             | Self::Claim(..)

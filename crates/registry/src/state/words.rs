@@ -78,7 +78,9 @@ impl State {
     /// Whether it knows who signed each order up to this epoch, on a branch that was on probation.
     pub fn has_words_through(&self, epoch: u64) -> bool {
         let mut ends = self.descent.unproven_ends.iter();
-        ends.any(|it| epoch <= it.epoch && are_near(it.epoch, epoch))
+        // † Another history may have other orders under that number.
+        !self.is_unsure_epoch(epoch)
+            && ends.any(|it| epoch <= it.epoch && are_near(it.epoch, epoch))
     }
 
     pub(super) fn name_last_word(&mut self) {
@@ -86,6 +88,10 @@ impl State {
             let start = record.order.0.first_chunk().copied();
             word.order = word.order.or(start.map(u64::from_be_bytes));
         }
+    }
+
+    pub fn has_words(&self) -> bool {
+        !self.descent.words.is_empty()
     }
 
     pub fn word_ids(&self) -> Vec<u64> {

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use kedge_core::{branches::Cause, session::Links};
+use kedge_core::{
+    branches::{Cause, Mark},
+    session::Links,
+};
 
 use super::*;
 use crate::{census::Census, state::Leap};
@@ -44,6 +47,21 @@ fn a_terms_blocks_are_void_only_once_its_end_is_known_to_be_committed() {
     assert!(open_after_a_cold_start(state.clone()) <= 2);
     apply(&mut state, Command::SettleEnds(3));
     assert_eq!(open_after_a_cold_start(state), 3);
+}
+
+#[test]
+fn an_epoch_is_sure_only_once_it_is_known_to_be_committed() {
+    let mut state = serving();
+    let first = state.view.epoch + 1;
+    for seat in 2..5 {
+        let seen = Mark::of_epoch(0, u64::MAX);
+        let node = state.view.slots[&seat].node;
+        apply(&mut state, Command::Object(node, seen));
+    }
+    apply(&mut state, Command::SettleEpochs(first));
+    apply(&mut state, Command::Branch(leap(9), Cause::ColdStart));
+    let unsure = (0..first + 9).filter(|it| state.is_unsure_epoch(*it));
+    assert_eq!(Vec::from_iter(unsure), [first + 1, first + 2]);
 }
 
 #[test]

@@ -2,6 +2,7 @@ use std::sync::Arc;
 
 use kedge_core::{
     format::Format,
+    genesis::Genesis,
     ids::Hash,
     session::ToRegistry,
     status::Refusal,
@@ -10,7 +11,7 @@ use kedge_core::{
 use kedge_registry::admin::{Action, Revocation};
 
 use crate::{
-    recovery::{disks, restart_from},
+    recovery::{await_done, disks, restart_from},
     world::World,
 };
 
@@ -188,6 +189,21 @@ fn disks_from_the_genesis_give_its_secret_no_other_founders() {
     world.add_nodes(2);
     world.until(30_000, |it| it.view().secret.is_anchored());
     assert_ne!(claim(&world), first);
+}
+
+#[test]
+fn a_recovery_brings_back_a_secret_whose_claim_such_disks_have_dropped() {
+    let (mut world, first) = three_with_a_claim();
+    let early = disks(&world);
+    world.await_anchors(5000);
+    world.genesis = Genesis::Made(first.unwrap());
+    world.stop_nodes(0..3);
+    restart_from(&mut world, early);
+    assert_eq!(claim(&world), None);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    assert_eq!(claim(&world), first);
 }
 
 /// The old leader's disk may have an anchor that was never committed.

@@ -1,5 +1,6 @@
 mod absent;
 mod claims;
+mod epochs;
 mod minutes;
 
 use kedge_core::{

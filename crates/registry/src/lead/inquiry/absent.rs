@@ -6,7 +6,7 @@ use kedge_core::{branches::Mark, ids::NodeId, log::Header};
 
 use super::{
     Review,
-    histories::{Choice, MAX_NAMED, has_passed},
+    histories::{Choice, MAX_NAMED},
 };
 use crate::{
     roll::{Answer, proofs},
@@ -86,14 +86,14 @@ impl Review<'_> {
         let witnesses = &self.inquiry.witnesses;
         let fenced = self.panel.witnesses.get(node);
         // One that gets no keys tells its note too, since it can't open its folder to compare.
-        let is_later = |seen: Mark| !has_passed(choice.view, seen.era, seen.epoch);
+        let is_later = |seen: Mark| !self.has_kept(choice, &seen);
         // † A folder that is behind its note may have only an earlier view.
         if fenced.is_some_and(|it| it.disk.is_some() || it.noted.is_some_and(is_later)) {
             return self.answer_of(node, choice, tip).is_some();
         }
         let mut shown = witnesses.views_shown_by(node).peekable();
         self.answer_of(node, choice, tip).is_some()
-            || (shown.peek().is_some() && shown.all(|it| has_passed(choice.view, it.era, it.epoch)))
+            || (shown.peek().is_some() && shown.all(|it| self.has_kept(choice, &it)))
             || witnesses.leavers.contains_key(node)
     }
 
@@ -104,8 +104,10 @@ impl Review<'_> {
             (self.recovery.order.rosters).members_after(&self.recovery.own_view);
         state.blank
             || state.is_disputed()
+            || self.doubts_own_view()
             || signers_members.next().is_some()
-            || !(self.recovery.own_view.has_been_through(epoch) || state.has_words_through(epoch))
+            // † Even if this log has that epoch on probation. A node saves a view only once a block has ended that.
+            || !self.recovery.own_view.has_been_through(epoch)
             || (self.panel.stamps()).any(|it| (it.era, it.head.height) > (own.era, own.head.height))
     }
 
@@ -115,8 +117,7 @@ impl Review<'_> {
             return is_stranger.then(Answer::default);
         };
         let is_kept = |seen: Mark| {
-            has_passed(choice.view, seen.era, seen.epoch)
-                || self.cx.state().has_words_through(seen.epoch)
+            self.has_kept(choice, &seen) || self.cx.state().has_words_through(seen.epoch)
         };
         // † The volume that it lacks may have the only copy of an order.
         if !it.noted.is_none_or(is_kept) {

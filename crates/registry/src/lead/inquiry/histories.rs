@@ -33,13 +33,16 @@ pub(super) struct Histories<'a> {
     pub state: &'a State,
     pub recovery: &'a Recovery,
     pub own_seal: &'a ViewSeal,
+    pub doubts_own_view: bool,
     pub panel: &'a Panel<'a>,
     pub keep: Option<NodeId>,
 }
 
 impl<'a> Histories<'a> {
     pub fn choose(&self) -> Result<Choice<'a>, String> {
-        let own = (!self.state.blank).then_some((self.own_seal, &*self.recovery.own_view));
+        // † Its last epochs may be a cut-off leader's, and stand in the place of orders that were done.
+        let counts = !self.state.blank && !self.doubts_own_view;
+        let own = counts.then_some((self.own_seal, &*self.recovery.own_view));
         let shown = self.panel.views.iter().filter(|it| it.is_proven);
         let shown = Vec::from_iter(shown.map(|it| (&it.seal, &*it.view)));
         let mut all = Vec::from_iter(shown.iter().copied().chain(own));

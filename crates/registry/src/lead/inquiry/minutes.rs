@@ -26,8 +26,9 @@ impl Review<'_> {
 
     fn is_news(&self, seen: &Mark) -> bool {
         let (view, own) = (&self.recovery.own_view, self.recovery.own_stamp);
-        let is_known =
-            has_passed(view, seen.era, seen.epoch) || self.cx.state().has_words_through(seen.epoch);
+        let state = self.cx.state();
+        let is_own = has_passed(view, seen.era, seen.epoch) && !state.is_unsure_epoch(seen.epoch);
+        let is_known = is_own || state.has_words_through(seen.epoch);
         let is_other = seen.head != own.head && seen.head.height >= own.head.height;
         !is_known || (!seen.is_of_view() && seen.era >= own.era && is_other)
     }
@@ -79,7 +80,7 @@ impl Review<'_> {
                 && self.panel.judge.relate(&it.node, &it.seen) != Relation::GivenUp
         };
         let mut views = (self.unrepeated().filter(counts)).filter(|it| it.seen.is_of_view());
-        let node = (views.find(|it| !has_passed(choice.view, it.seen.era, it.seen.epoch)))?.node;
+        let node = (views.find(|it| !self.has_kept(choice, &it.seen)))?.node;
         Some(format!(
             "node {node} has shown this recovery later orders, and no longer does: start it with that disk"
         ))

@@ -40,7 +40,7 @@ impl<'a> Review<'a> {
     pub(super) fn risk_of_lost_orders(&self, choice: &Choice) -> Option<String> {
         let (era, epoch) = self.note()?.ordered;
         // † Only a key node's view tells. This log lacks the note, and may have counted up to that epoch anew.
-        let is_kept = has_passed(choice.view, era, epoch);
+        let is_kept = self.is_shown(era, epoch) && has_passed(choice.view, era, epoch);
         (!is_kept).then(|| {
             "the witnesses remember an order or a recovery that no key node has shown: bring back a node with a current disk"
                 .into()

@@ -332,14 +332,11 @@ impl Review<'_> {
 
     /// † Admins' orders can't be merged, so a history that key nodes have served is not dropped unasked.
     fn risk_of_rivals(&self, choice: &Choice) -> Option<String> {
-        let views = || {
-            self.panel
-                .views
-                .iter()
-                .map(|it| &*it.view)
-                .chain([choice.view])
+        let is_unheard = |seen: &Mark| {
+            let mut shown = self.panel.views.iter();
+            !self.has_kept(choice, seen)
+                && !shown.any(|it| has_passed(&it.view, seen.era, seen.epoch))
         };
-        let is_unheard = |seen: &Mark| !views().any(|it| has_passed(it, seen.era, seen.epoch));
         let has_view = |node| (self.panel.witnesses.get(&node)).is_some_and(|it| it.view.is_some());
         // † A node objects only with its first mark, and not during a recovery. Its last block names an epoch too.
         let blocks = (self.panel.witnesses.values())
@@ -365,7 +362,7 @@ impl Review<'_> {
             .filter(|(node, _)| views.iter().all(|it| is_revoked(it, node)));
         // A history that has been through that view has revoked the node again.
         let mut nodes = (objections.chain(self.inquiry.witnesses.all_appellants(state)))
-            .filter(|(_, seen)| !has_passed(choice.view, seen.era, seen.epoch))
+            .filter(|(_, seen)| !self.has_kept(choice, seen))
             .filter(|(node, seen)| self.panel.judge.relate(node, seen) != Relation::GivenUp)
             .map(|it| it.0);
         let node = nodes.find(|it| !self.has_answered(it))?;
@@ -377,7 +374,7 @@ impl Review<'_> {
 
     /// † Only its log could show that it has nothing more. A node that shows nothing at all is as one with an empty disk.
     fn risk_of_a_shut_disk(&self, choice: &Choice) -> Option<String> {
-        let is_ahead = |it: &Keying| !has_passed(choice.view, it.given_at.era, it.given_at.epoch);
+        let is_ahead = |it: &Keying| !self.has_kept(choice, &it.given_at);
         let is_shut = |it: &&&Witness| {
             let has_past = it.view.is_some() || it.keying.is_some() || it.stamp.is_some();
             let may_have_more = has_past && !self.was_outlived(it, choice);
