@@ -56,6 +56,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A recovery skipped a node that was let back](../bugs/a-recovery-skipped-a-node-that-was-let-back.md) | 0.8.0 | current |
 | [A recovery dropped endings that a restore keeps](../bugs/a-recovery-dropped-what-a-restore-keeps.md) | 0.8.0 | current |
 | [A read-only folder hid a noted order](../bugs/a-read-only-folder-hid-a-noted-order.md) | 0.8.0 | current |
+| [A peer's anchor became an objection](../bugs/a-peers-anchor-became-an-objection.md) | 0.8.0 | current |
 | [A lost order said "Done"](../bugs/a-lost-order-said-done.md) | 0.8.0 | current |
 | [A loss was shown as everything](../bugs/a-loss-was-shown-as-everything.md) | 0.8.0 | current |
 | [A loss that nobody agreed to](../bugs/a-loss-that-nobody-agreed-to.md) | 0.8.0 | current |

@@ -528,7 +528,11 @@ impl Knowledge {
     }
 
     pub fn on_anchored(&mut self, term: u64, head: Head) {
-        if head > self.stamp.head {
+        // † A node can follow a view, and so hear its peers, before it takes a stamp of that view's era. Beside an
+        // earlier stamp's numbers, this head would pass for one that the registry has lost.
+        let has_stamp = self.first_height.is_some()
+            && (self.newest_view()).is_none_or(|it| it.view.era <= self.stamp.era);
+        if has_stamp && head > self.stamp.head {
             (self.head_term, self.stamp.head) = (term, head);
         }
     }

@@ -60,6 +60,27 @@ fn so_is_one_that_lacks_an_anchor_which_a_peer_told_of_meanwhile() {
 }
 
 #[test]
+fn an_anchor_that_a_peer_tells_of_before_the_first_stamp_is_no_objection() {
+    let mut script = Script::serving();
+    script.start_cold(LEAP);
+    script.confirm();
+    script.commit_in_term();
+    script.commit_in_term();
+    script.confirm();
+    script.reboot();
+    // It takes the view, and waits for the one that goes with this stamp.
+    let round = script.await_round();
+    let mut early = script.confirmed(round);
+    order(&mut script);
+    early.stamp = script.stamp;
+    script.answer(early);
+    script.commit_in_term();
+    script.confirm();
+    script.confirm();
+    assert!(!has_objected(&script));
+}
+
+#[test]
 fn a_branch_that_has_that_news_is_followed() {
     let mut script = Script::serving();
     let [first, second] = two_rounds(&mut script);
