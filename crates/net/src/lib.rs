@@ -14,6 +14,7 @@ mod inbox;
 mod knock;
 mod link;
 mod network;
+mod senders;
 mod shared;
 mod side;
 mod socket;

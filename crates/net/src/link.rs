@@ -29,6 +29,7 @@ use crate::{
     Charge, Inbox, Peer,
     endpoint::Stream,
     frame::{self, Frame, HEADER_BYTES, Parts, RECORD_BYTES},
+    senders::Senders,
     shared::Shared,
     socket::Expected,
 };
@@ -76,8 +77,9 @@ struct Queue {
     bytes: usize,
     ping: bool,
     pong: bool,
-    /// From how many bytes on, if it has one.
-    second_writer: Option<usize>,
+    second_writer: Option<Arc<Senders>>,
+    /// From how many bytes on that one writes. It changes only where the right writer is then woken.
+    much: Option<usize>,
 }
 
 impl Link {
@@ -102,7 +104,7 @@ impl Link {
     pub(crate) fn discard_queue(&self) {
         let mut queue = self.queue.lock();
         *queue = Queue {
-            second_writer: queue.second_writer,
+            second_writer: queue.second_writer.take(),
             ..Queue::default()
         };
     }
@@ -158,13 +160,13 @@ impl Link {
             writer,
         )));
         let second_writer = async {
-            let Some((senders, least)) = shared.senders.get() else {
+            let Some(senders) = shared.senders.get() else {
                 return std::future::pending().await;
             };
-            self.queue.lock().second_writer = Some(MUCH_BYTES.max(*least));
+            self.queue.lock().second_writer = Some(senders.clone());
             let (link, writer, shared) = (self.clone(), writer.clone(), shared.clone());
             let write = async move { link.write_frames(&link.queued_much, &writer, &shared).await };
-            AbortOnDropHandle::new(senders.spawn(write)).await?
+            AbortOnDropHandle::new(senders.threads.spawn(write)).await?
         };
         tokio::select! {
             biased;
@@ -218,11 +220,11 @@ impl Link {
             let header = frame::read_header(&mut reading.reader).await?;
             self.heard(HEADER_BYTES, &mut reading.unreported, shared);
             match (header, shared.senders.get()) {
-                (Frame::Message(length), Some((senders, least)))
-                    if length >= MUCH_READ_BYTES.max(*least) =>
+                (Frame::Message(length), Some(senders))
+                    if length >= MUCH_READ_BYTES.max(senders.least()) =>
                 {
                     let read = async move { reading.message(length).await.map(|()| reading) };
-                    reading = AbortOnDropHandle::new(senders.spawn(read)).await??;
+                    reading = AbortOnDropHandle::new(senders.threads.spawn(read)).await??;
                 }
                 (Frame::Message(length), _) => reading.message(length).await?,
                 (Frame::Ping, _) => self.pong(),
@@ -253,6 +255,7 @@ impl Link {
     fn enqueue<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> T {
         let mut queue = self.queue.lock();
         let outcome = change(&mut queue);
+        queue.much = (queue.second_writer.as_ref()).map(|it| MUCH_BYTES.max(it.least()));
         let wanted = match queue.has_much() {
             true => &self.queued_much,
             false => &self.queued,
@@ -331,10 +334,24 @@ impl<R: AsyncRead + Unpin, I: Inbox> Reading<R, I> {
 
 impl Queue {
     fn has_much(&self) -> bool {
-        self.second_writer.is_some_and(|much| self.bytes >= much)
+        self.much.is_some_and(|much| self.bytes >= much)
     }
 
     fn is_empty(&self) -> bool {
         self.messages.is_empty() && !self.ping && !self.pong
+    }
+}
+
+#[tokio::test]
+async fn a_change_of_load_leaves_no_message_to_a_writer_that_sleeps() {
+    let threads = tokio::runtime::Handle::current();
+    let senders = Arc::new(Senders::new(threads, 4 * MUCH_BYTES, 0));
+    let link = Link::default();
+    link.queue.lock().second_writer = Some(senders.clone());
+    for (worked, writer) in [(TICK, &link.queued), (Duration::ZERO, &link.queued_much)] {
+        link.push(frame::whole(vec![0; MUCH_BYTES].into()), usize::MAX);
+        senders.note_load(worked, TICK);
+        let is_woken = std::pin::pin!(writer.notified()).enable();
+        assert!(is_woken && link.pop(writer).is_some());
     }
 }

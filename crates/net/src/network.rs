@@ -29,6 +29,7 @@ use crate::{
     handshakes::{Handshakes, Place},
     inbox::Inbox,
     link::{Link, TICK},
+    senders::{LARGE_BYTES, Senders},
     shared::Shared,
     side::{self, Arrivals},
     socket::Sides,
@@ -120,14 +121,18 @@ impl Network {
         }
     }
 
-    /// Links that come up from now on send and read their large messages on `senders`.
+    /// Links that come up from now on send and read their large messages on `senders`, and smaller ones too
+    /// while the caller's thread is busy.
     pub fn with_senders(self, senders: Handle) -> Self {
-        self.with_senders_from(0, senders)
+        let senders = Senders::new(senders, LARGE_BYTES, 0);
+        self.shared.senders.get_or_init(|| senders.into());
+        self
     }
 
     /// The same, for a server whose usual messages should not wait behind the largest. Smaller ones than this stay.
     pub fn with_senders_from(self, bytes: usize, senders: Handle) -> Self {
-        self.shared.senders.get_or_init(|| (senders, bytes));
+        let senders = Senders::new(senders, bytes, bytes);
+        self.shared.senders.get_or_init(|| senders.into());
         self
     }
 
@@ -408,8 +413,14 @@ impl<I: Inbox> Tasks<I> {
     }
 
     async fn watch_all(self: Arc<Self>) {
+        let metrics = self.foreground.metrics();
         loop {
+            let (began, before) = (Instant::now(), metrics.worker_total_busy_duration(0));
             sleep(TICK).await;
+            if let Some(senders) = self.shared.senders.get() {
+                let worked = metrics.worker_total_busy_duration(0).saturating_sub(before);
+                senders.note_load(worked, began.elapsed());
+            }
             let table = self.table.lock();
             table.links().for_each(|(_, link)| link.tick());
         }

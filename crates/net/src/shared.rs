@@ -3,22 +3,20 @@
 use std::{
     collections::HashSet,
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
 use kedge_core::ids::IncarnationId;
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 
-use crate::{Peer, Role, strangers::Strangers};
+use crate::{Peer, Role, senders::Senders, strangers::Strangers};
 
 pub(crate) struct Shared {
     pub(crate) known: Mutex<HashSet<IncarnationId>>,
     pub(crate) strangers: Strangers,
-    /// With the least bytes that go to them.
-    pub(crate) senders: OnceLock<(Handle, usize)>,
+    pub(crate) senders: OnceLock<Arc<Senders>>,
     pub(crate) sent: AtomicU64,
     pub(crate) received: AtomicU64,
     pub(crate) dropped: AtomicU64,

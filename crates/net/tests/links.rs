@@ -54,7 +54,7 @@ async fn messages_arrive_whole_and_in_order_and_are_answered_on_the_same_link() 
 async fn messages_keep_their_order_when_the_large_ones_leave_from_other_threads() {
     let senders = tokio::runtime::Runtime::new().unwrap();
     let (mut a, mut b) = (Server::node().await, Server::node().await);
-    a.network = a.network.with_senders(senders.handle().clone());
+    a.network = a.network.with_senders_from(0, senders.handle().clone());
     b.know(&a);
     let body = |number: usize| vec![number as u8; [10, 200_000, 20, 30_000, 5000][number % 5]];
     for burst in (0..600).collect::<Vec<_>>().chunks(3) {
