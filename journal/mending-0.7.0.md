@@ -6,7 +6,7 @@ Commit 258fb042 is release 0.7.0. The work after it was kept, and [its fields mo
 1. **The five ways to lose a write.** [The roll call's model](a-model-of-the-roll-call.md) has the price of two, and what failed for strangers. The one from a cluster's first second has a fix to try: bind the founders in the claim. Four callers of `has_words_through` may [take a reused epoch for another's](bugs/a-reused-epoch-passed-for-a-witnessed-order.md).
 2. **The failures below that are not traced.**
 3. **Changes of format,** while format 8 is open: that claim, a branch's id in leases for `many_epochs…`, the witnesses' note of a block that changed nothing, and recoveries after hundreds of changes of admins. The last has no expected failure, nor has a flood that uses up a steward's room.
-4. **What the fixes cost in speed.** Nobody has timed those since fb521f57 in a release build. Freed memory is now wiped, which may take a tenth more CPU, and each write is hashed once more. The rig has not run, so the clients' new fall-back has met no crowd.
+4. **What the fixes cost in speed.** [The highest rate of writes](fewer-blocks-and-hand-overs.md#result) is a tenth lower, and has not been profiled. [The rest](what-the-fixes-since-0.7.0-cost.md) is small. The rig has not run, so the clients' new fall-back has met no crowd.
 5. The other rank 2 cases, the known issues under overload, and the [checks that are owed](changed-checks-since-0.7.0.md#weaker-since-then).
 
 Without witnesses, restarts wait more often than in 0.7.0, and the model won nothing back. It showed that no rule can spare two dead members, or one once another has left.
