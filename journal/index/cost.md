@@ -5,6 +5,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Decisions
 | Entry | Release | Status |
 |---|---|---|
+| [What a fleet's request costs since 0.6.0, and what the fixes since 0.7.0 add](../what-the-fixes-since-0.7.0-cost.md) | 0.8.0 | current |
 | [Lightly loaded nodes, and a far read's wait](../lightly-loaded-nodes.md) | 0.7.0 | current |
 | [Checks without the leader](../checks-without-the-leader.md) | 0.7.0 | current |
 | [Winning back what the fixes cost](../waits-for-memory.md) | 0.5.0 | current |

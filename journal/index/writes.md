@@ -5,6 +5,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Decisions
 | Entry | Release | Status |
 |---|---|---|
+| [Fewer blocks, and fewer hand-overs](../fewer-blocks-and-hand-overs.md) | 0.8.0 | current |
 | [A backlog on a cold link](../a-backlog-on-a-cold-link.md) | 0.8.0 | current |
 | [Two syncs at once](../two-syncs-at-once.md) | 0.7.0 | current |
 | [Cuts between key nodes: every rule, and the waits](../evidence/cuts-in-detail.md) | 0.7.0 | current |
