@@ -270,7 +270,13 @@ impl Terms {
 
     /// Its last anchors still commit for a round trip, and show nothing of that. Under load a handshake may be slow.
     fn has_died(&self, cx: &Context, current: &Seated) -> bool {
-        (current.hung_up_at).is_some_and(|at| cx.since(at) >= SEQUENCER_REDIALS_WITHIN)
+        // One that can't dial this replica works on through the others, which pass on its reports.
+        let is_last_word = |at: Duration| {
+            let reported_at = current.report.as_ref().map(|it| it.1);
+            at >= self.began_at && reported_at < Some(at + SEQUENCER_REDIALS_WITHIN / 2)
+        };
+        let waited = SEQUENCER_REDIALS_WITHIN..UNLINKED_FOR;
+        (current.hung_up_at).is_some_and(|at| is_last_word(at) && waited.contains(&cx.since(at)))
             && current.slot.region == cx.me.region
             && self.failures == 0
             && !is_swamped(cx.census)

@@ -61,6 +61,25 @@ fn a_near_sequencer_whose_link_closes_loses_its_term_at_once_unless_it_dials_aga
 }
 
 #[test]
+fn a_link_that_closed_before_a_term_began_does_not_end_it() {
+    let mut world = World::serving(9);
+    let (old, term) = (world.sequencer().unwrap(), world.stamp().term);
+    // The region's other nodes go on through its second replica, and the leader never hears from them again.
+    let leader = world.leader().unwrap();
+    for node in [0, 3, 6].into_iter().filter(|&it| it != old) {
+        world.nodes[node].boot.move_to(3 - leader);
+    }
+    world.run(1000);
+    for node in [0, 3, 6].into_iter().filter(|&it| it != old) {
+        world.disconnect(world.nodes[node].boot.id);
+    }
+    world.run(1000);
+    world.send(old, ToRegistry::Resign { term });
+    world.run(8000);
+    assert_eq!(world.stamp().term, term + 1);
+}
+
+#[test]
 fn failed_sequencers_go_last_and_terms_slow_down_when_all_fail() {
     let mut world = World::serving(5);
     world.script(0..5, |it| it.anchors = false);
