@@ -123,7 +123,7 @@ impl Lane {
     /// Looking is cheaper than a way for the node to wake each lane, since it goes on only during an outage.
     pub async fn until_it_serves(&self) {
         let _lookout = self.lookout.lock().await;
-        while !self.serves() {
+        while !self.serves() || self.service.gate.was_found_cut_off() {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     }

@@ -30,6 +30,12 @@ impl Port {
         self.owes_calls.notify_one();
     }
 
+    /// For a derive that was refused since the node seems cut off.
+    pub(super) fn owe_keys(&self, remote: &mut Remote) {
+        remote.place.dropped(self.now());
+        self.owes_keys.notify_one();
+    }
+
     pub(super) fn now(&self) -> Duration {
         (turns::Step::current().began).saturating_duration_since(self.bound)
     }
@@ -93,6 +99,15 @@ impl Datagrams {
             }
             self.lane.until_it_serves().await;
             (self.port.pacer.lock()).serves_again(service.sessions(), self.port.now());
+            self.port.owes_calls.notify_one();
+        }
+    }
+
+    /// A client without leases has had no keys meanwhile, so for it no outage is bearable.
+    pub(super) async fn call_back_after_cuts(&self) {
+        loop {
+            self.port.owes_keys.notified().await;
+            self.lane.until_it_serves().await;
             self.port.owes_calls.notify_one();
         }
     }

@@ -76,6 +76,8 @@ pub struct Port {
     /// It sifts, or asks for pauses.
     is_short: Notify,
     owes_calls: Notify,
+    /// Calls that are due only once it is no longer cut off.
+    owes_keys: Notify,
     bound: Instant,
     pacer: Mutex<Pacer>,
     stalled: Mutex<Stalled>,
@@ -107,6 +109,7 @@ impl Port {
             is_behind: Notify::new(),
             is_short: Notify::new(),
             owes_calls: Notify::new(),
+            owes_keys: Notify::new(),
             bound: Instant::now(),
             pacer: Mutex::default(),
             stalled: Mutex::default(),
@@ -172,6 +175,8 @@ impl Datagrams {
             line.spawn(async move { caller.call_back().await }).detach();
             let caller = datagrams.clone();
             (line.spawn(async move { caller.call_back_after_outages().await })).detach();
+            let caller = datagrams.clone();
+            (line.spawn(async move { caller.call_back_after_cuts().await })).detach();
         }
         line.spawn(async move { sweeper.keep().await }).detach();
         Ok(datagrams)
@@ -406,5 +411,8 @@ async fn answer(
         answers.finish(done);
         answers.finish_ready();
         send(&mut answers);
+    }
+    if answers.owes_keys {
+        port.owe_keys(&mut remote.lock());
     }
 }

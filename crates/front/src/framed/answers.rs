@@ -52,6 +52,8 @@ pub struct Answers<'a> {
     pub has_write: bool,
     /// It has refused something because the node does not serve, and so must say when that is over.
     pub owes_call: bool,
+    /// The same for keys, and because it seems cut off. That may be over in a moment.
+    pub owes_keys: bool,
     takes_watches: bool,
     client: &'a Arc<Client>,
     watches: HashMap<u64, AbortHandle>,
@@ -116,6 +118,7 @@ impl<'a> Answers<'a> {
             has_read: false,
             has_write: false,
             owes_call: false,
+            owes_keys: false,
             takes_watches: true,
             client,
             watches: HashMap::new(),
@@ -298,8 +301,13 @@ impl<'a> Answers<'a> {
     pub fn fail(&mut self, Asked { id, op, call }: Asked, error: Error) {
         self.client.count(op, call, Some(error.code));
         let can_be_called = self.wants_hints && self.client.format >= Format::V5;
-        self.owes_call |=
-            can_be_called && error.code == Code::Unavailable && !self.client.lane.serves();
+        if can_be_called && error.code == Code::Unavailable {
+            let lane = &self.client.lane;
+            let owes_keys =
+                matches!(op, Op::Derive | Op::Batch) && lane.service.gate.was_found_cut_off();
+            self.owes_keys |= owes_keys;
+            self.owes_call |= owes_keys || !lane.serves();
+        }
         if error.code == Code::TooOld {
             self.hint(id, Reply::Directions(self.client.elders()));
         } else if matches!((op, error.code), (Op::Watch, Code::Unavailable))

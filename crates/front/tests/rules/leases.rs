@@ -412,7 +412,7 @@ const DERIVE: frames::Request<'static> = frames::Request::Derive(DeriveRequest {
     generation: 0,
 });
 
-fn with_leases(are_on: bool) -> Port {
+pub fn with_leases(are_on: bool) -> Port {
     let mut port = Port::start();
     port.script.unix_ms = u64::MAX / 2;
     port.script.pass(script::MOMENT);
@@ -456,16 +456,26 @@ fn only_a_new_library_whose_app_has_no_leases_is_told_how_long_a_check_takes() {
     assert_eq!(pong(&with_leases(true), hello), None);
 }
 
-#[test]
-fn a_node_that_is_cut_off_refuses_a_derive_without_a_lease_before_any_check() {
-    let mut port = with_leases(false);
+pub fn cut_off(port: &mut Port) {
     for _ in 0..50 {
         if !port.script.node.gate().is_cut_off() {
             port.script.pass(2 * script::MOMENT);
         }
     }
     assert!(port.script.node.gate().is_cut_off());
-    let (_, error) = next_answer(&mut ask(&port, Hello::new(None, Need::Only), DERIVE));
+}
+
+#[test]
+fn a_node_that_is_cut_off_refuses_a_derive_without_a_lease_at_once_and_calls_back() {
+    let mut port = with_leases(false);
+    cut_off(&mut port);
+    let mut stream = ask(&port, Hello::new(None, Need::Only), DERIVE);
+    let (_, error) = next_answer(&mut stream);
     assert_eq!(error.unwrap().code, kedge_core::error::Code::Unavailable);
     assert!(port.requests.try_recv().is_err());
+    port.script.confirm();
+    let call = frames::datagram::pacer::wait_frame(Duration::ZERO);
+    let mut next = vec![0; call.len()];
+    stream.read_exact(&mut next).unwrap();
+    assert_eq!(next, call);
 }

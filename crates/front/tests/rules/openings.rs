@@ -201,6 +201,22 @@ fn has_keys(mut replies: &[u8]) -> bool {
 }
 
 #[test]
+fn a_session_whose_derive_was_refused_in_a_short_cut_is_called_back_when_that_ends() {
+    let mut port = leases::with_leases(false);
+    let (socket, knock, mut session) = Opener::plain(&port).finish(&[]);
+    send(&socket, &knock.datagrams());
+    receive(&socket, PATIENCE).unwrap();
+    leases::cut_off(&mut port);
+    let mut request = Vec::new();
+    session.seal(&Message::Frames(derive(&port, 1).into()), &mut request);
+    send(&socket, &request);
+    assert!(answer_in(&socket, &mut session).1.is_some());
+    port.script.confirm();
+    let call = frames_in(&mut session, &mut receive(&socket, PATIENCE).unwrap());
+    assert_eq!(call, frames::datagram::pacer::wait_frame(Duration::ZERO));
+}
+
+#[test]
 fn a_recorded_opening_is_not_answered_again() {
     let port = serving();
     let opener = Opener::plain(&port);

@@ -368,6 +368,11 @@ impl Gate {
         if !self.is_verdict_wanted.load(SeqCst) {
             self.is_verdict_wanted.store(true, SeqCst);
         }
+        self.was_found_cut_off()
+    }
+
+    /// The same, without making it find out.
+    pub fn was_found_cut_off(&self) -> bool {
         self.is_cut_off.load(SeqCst)
     }
 
