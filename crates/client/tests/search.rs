@@ -8,6 +8,7 @@ use std::time::Duration;
 use fake::{Cluster, Mood};
 use kedge_client::{Client, Code, Config};
 use kedge_core::{
+    beacon,
     lease::{LEASE_LIFETIME, LEASE_RENEWAL},
     timing::OTHER_ON_TIME,
 };
@@ -71,4 +72,24 @@ async fn find_the_survivor(dropped_after: Duration) {
         let key = key.await.unwrap();
         assert_eq!(key.expect("no survivor was found").node, survivor);
     }
+}
+
+#[tokio::test]
+async fn a_new_clients_first_query_also_asks_about_the_seeds_that_it_has_yet_to_dial() {
+    let cluster = Cluster::start(&["a"; 4]).await;
+    (cluster.nodes.iter()).for_each(|node| node.set(Mood::Paused));
+    let replica = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let mut seeds = Vec::from_iter(cluster.nodes.iter().map(|it| it.entry.address.clone()));
+    let last = beacon::place(&seeds[3]);
+    seeds.push(format!("registry@{}", replica.local_addr().unwrap()));
+    let client = Client::new(Config {
+        seeds: seeds.into(),
+        ..cluster.config()
+    });
+    let mut query = [0; beacon::DATAGRAM_BYTES];
+    tokio::select! {
+        key = client.derive("path", "", 16) => panic!("{:?}", key.err()),
+        length = replica.recv(&mut query) => drop(length.unwrap()),
+    }
+    assert!(query.windows(last.len()).any(|it| it == last));
 }

@@ -73,7 +73,9 @@ impl Pool {
         self.dial_further(leased, now);
         if let Some(beacon) = &self.beacon {
             let dials = self.dials.iter().rev().map(|dial| &dial.address[..]);
-            beacon.ask_about(dials.chain(self.links.iter().map(|link| &link.address[..])));
+            let links = self.links.iter().map(|link| &link.address[..]);
+            // Or a nearer seed would be vouched for only after the far one that was dialled before it.
+            beacon.ask_about(dials.chain(links).chain(self.seeds.untried()));
         }
         self.search.paused_until
     }
@@ -196,7 +198,7 @@ impl Pool {
             && self.trouble.is_some()
             && !self.search.was_turned_away
             && self.dials.len() + 1 < RACING_SEEDS
-            && self.seeds.untried() > 1
+            && self.seeds.untried().count() > 1
     }
 
     /// A node that has been revoked or removed refuses for good, and still answers pings.

@@ -62,8 +62,8 @@ impl Seeds {
         has_replicas && (self.tried > 0 || self.nodes().next().is_none())
     }
 
-    pub fn untried(&self) -> usize {
-        self.nodes().count().saturating_sub(self.tried)
+    pub fn untried(&self) -> impl Iterator<Item = &str> {
+        self.nodes().skip(self.tried).map(String::as_str)
     }
 
     /// Returns whether it is the first list.
