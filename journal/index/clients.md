@@ -5,6 +5,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Decisions
 | Entry | Release | Status |
 |---|---|---|
+| [First keys while a region is down](../first-keys-while-a-region-is-down.md) | 0.8.0 | current |
 | [The floor of plain clients in a cut](../the-floor-of-plain-clients.md) | 0.7.0 | current |
 | [Opening a session in datagrams](../opening-in-datagrams.md) | 0.7.0 | current |
 | [Telling noise from a queue](../noise-and-queues.md) | 0.7.0 | current |
@@ -41,6 +42,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Bugs
 | Entry | Release | Status |
 |---|---|---|
+| [Derives that were refused in a short stall were not called back](../bugs/refused-derives-were-not-called-back.md) | 0.8.0 | current |
 | [Python stayed with a group that had lost its right](../bugs/python-never-chose-again.md) | 0.8.0 | current |
 | [One node's UDP stood for every node's](../bugs/one-regions-udp-stood-for-all.md) | 0.8.0 | current |
 | [After an outage, an agent with a good certificate answered 403](../bugs/forbidden-after-an-outage.md) | 0.8.0 | current |
@@ -48,7 +50,10 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [Replicas signed certificates that reached nobody](../bugs/certificates-for-nobody.md) | 0.8.0 | current |
 | [A write that was never sent counted as in doubt](../bugs/an-unsent-write-was-in-doubt.md) | 0.8.0 | current |
 | [A single derive ignored `Kedge-App`](../bugs/a-single-derive-ignored-kedge-app.md) | 0.8.0 | current |
+| [A request right behind its finish got a reset](../bugs/a-request-right-behind-its-finish.md) | 0.8.0 | current |
 | [A login's taps and dials called each other off](../bugs/a-logins-ways-called-each-other-off.md) | 0.8.0 | current |
+| [In an election, a login went to a far or a dead replica](../bugs/a-login-went-to-a-dead-replica.md) | 0.8.0 | current |
+| [A late pong passed for a cut, for a whole election](../bugs/a-late-pong-passed-for-a-cut.md) | 0.8.0 | current |
 | [A held write undid what followed its repeat, without an agent](../bugs/a-held-write-undid-a-direct-clients-repeat.md) | 0.8.0 | current |
 | [A client whose own nodes were silent waited for a stall to end](../bugs/a-client-waited-out-its-silent-nodes.md) | 0.8.0 | current |
 | [Only a pong ended a refusal](../bugs/only-a-pong-ended-a-refusal.md) | 0.7.0 | current |

@@ -5,6 +5,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Decisions
 | Entry | Release | Status |
 |---|---|---|
+| [Pricing derives without leases](../pricing-derives-without-leases.md) | 0.8.0 | current |
 | [Work that grows with the policy](../work-that-grows-with-the-policy.md) | 0.7.0 | current |
 | [What a platform still lacks](../what-a-platform-still-lacks.md) | 0.7.0 | current |
 | [Letting one more service in](../letting-one-more-service-in.md) | 0.7.0 | current |
