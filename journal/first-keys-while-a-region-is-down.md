@@ -8,7 +8,7 @@ All runs are of development builds on seven cores, with each region killed in tu
 |---|---|---|---|---|
 | us-east | With a certificate | 145 | 34 of 249, 24 of 264, 52 of 280 | 6, 5, 11 |
 | us-west | The same | 205 | 156 of 287 | 101 with the race, and 56 with the next seeds vouched for |
-| eu-west | The same | 220 | 165 of 304 | 122 with the race. Not run since |
+| eu-west | The same | 220 | 165 of 304 | 122, and then 58 |
 | us-east | That log in | 270 | All, with a median of 297 ms. The longest took 1,772 | All, 296. The longest took 369 |
 | us-west | The same | 210 | | 4 of 308, median 236 |
 | eu-west | The same | 225 | | 269 of 322, median 252 |
