@@ -183,10 +183,10 @@ fn disks_from_the_genesis_give_its_secret_no_other_founders() {
     assert_eq!(claim(&world), first);
 
     world.stop_nodes(0..3);
-    restart_from(&mut world, early);
     world.nodes[0].view = None;
     world.reboot(0);
     world.add_nodes(2);
+    restart_from(&mut world, early);
     world.until(30_000, |it| it.view().secret.is_anchored());
     assert_ne!(claim(&world), first);
 }

@@ -71,10 +71,10 @@ fn an_anchor_that_a_peer_tells_of_before_the_first_stamp_is_no_objection() {
     // It takes the view, and waits for the one that goes with this stamp.
     let round = script.await_round();
     let mut early = script.confirmed(round);
-    order(&mut script);
-    early.stamp = script.stamp;
+    early.stamp.epoch += 1;
     script.answer(early);
     script.commit_in_term();
+    order(&mut script);
     script.confirm();
     script.confirm();
     assert!(!has_objected(&script));
