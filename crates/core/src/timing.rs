@@ -68,6 +68,8 @@ pub const SEQUENCER_REDIALS_WITHIN: Duration = Duration::from_millis(100);
 pub const SEQUENCER_SLOW_FOR: Duration = Duration::from_millis(1400);
 /// The most to which that grows while term after term fails.
 pub const MAX_SEQUENCER_SLOW_FOR: Duration = Duration::from_secs(6);
+/// Only the backlog of a term that lasted this long is copied. If terms keep failing, the network is probably full.
+pub const CALM_TERM: Duration = Duration::from_secs(5);
 
 // How soon silent members are dropped, if the rest are no majority
 

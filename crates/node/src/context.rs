@@ -56,6 +56,7 @@ pub(crate) struct Context {
     pub striped_at: Option<Duration>,
     /// When it learned of the present term.
     pub term_at: Duration,
+    pub follows_a_calm_term: bool,
     pub outputs: VecDeque<Output>,
     pub wake: Duration,
     /// How many have been started, and have not finished.
@@ -87,6 +88,7 @@ impl Context {
             starved: Starved::default(),
             striped_at: None,
             term_at: Duration::ZERO,
+            follows_a_calm_term: false,
             outputs: VecDeque::new(),
             wake: Duration::ZERO,
             jobs: 0,
@@ -171,7 +173,8 @@ impl Context {
 
     /// † The only way to a peer, so nothing goes to a process outside the view.
     pub fn send(&mut self, seat: Seat, message: Message) {
-        let is_early = self.now < self.term_at + BACKLOG_FOR
+        let is_early = self.follows_a_calm_term
+            && self.now < self.term_at + BACKLOG_FOR
             && match &message {
                 Message::Spread(spread) => spread.route.detours == 0,
                 Message::Forward { .. } | Message::FosteredForward { .. } => true,

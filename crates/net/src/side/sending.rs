@@ -17,9 +17,9 @@ use tokio::{
         mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     },
     task::JoinSet,
-    time::{Instant, timeout},
+    time::{Instant, timeout, timeout_at},
 };
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
     layout::{LIFETIME, MAX_COPIED_BYTES, PIECE_BYTES, SIDES, Token, greeting},
@@ -71,6 +71,8 @@ enum State<W> {
 struct Backlog {
     began: u64,
     until: Instant,
+    /// Ends the copying, once the way has a queue.
+    queued: CancellationToken,
     main: UnboundedSender<Bytes>,
     sides: Vec<UnboundedSender<Bytes>>,
 }
@@ -146,11 +148,20 @@ impl<W: AsyncWrite + Send + Unpin + 'static, D: Dialler> Copying<W, D> {
         let backlog = Backlog {
             began: self.at,
             until,
+            queued: CancellationToken::new(),
             main: to_main,
             sides: Vec::new(),
         };
-        self.state = State::Lent(AbortOnDropHandle::new(tokio::spawn(write)), Some(backlog));
         self.sides = JoinSet::new();
+        if let Some(way) = self.way.get().cloned() {
+            let queued = backlog.queued.clone();
+            self.sides.spawn(async move {
+                if timeout_at(until, way.until_queued()).await.is_ok() {
+                    queued.cancel();
+                }
+            });
+        }
+        self.state = State::Lent(AbortOnDropHandle::new(tokio::spawn(write)), Some(backlog));
     }
 
     fn end_backlog(&mut self) {
@@ -186,7 +197,9 @@ impl Backlog {
         while self.sides.len() < wanted {
             let first = self.began + (self.sides.len() * PIECE_BYTES) as u64;
             let ((side, pieces), way) = (unbounded_channel(), way.clone());
-            tasks.spawn(async move { _ = timeout(LIFETIME, way.carry(first, pieces)).await });
+            let queued = self.queued.clone();
+            let carry = async move { timeout(LIFETIME, way.carry(first, pieces)).await };
+            tasks.spawn(async move { _ = queued.run_until_cancelled(carry).await });
             self.sides.push(side);
         }
         while !bytes.is_empty() {
@@ -201,6 +214,18 @@ impl Backlog {
 }
 
 impl<D: Dialler> Way<D> {
+    /// The side connections all open before their own copies can fill a narrow way. So one more is dialled again and again.
+    async fn until_queued(&self) {
+        loop {
+            let round_trip = FAR.max(*self.round_trip.lock());
+            let next = tokio::time::sleep(round_trip);
+            if timeout(2 * round_trip, self.dialler.dial()).await.is_err() {
+                return;
+            }
+            next.await;
+        }
+    }
+
     async fn carry(&self, first: u64, pieces: UnboundedReceiver<Bytes>) -> Option<()> {
         let (_file, began) = (self.dialler.files().try_acquire().ok()?, Instant::now());
         let mut side = self.dialler.dial().await?;

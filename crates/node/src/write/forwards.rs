@@ -13,7 +13,7 @@ use kedge_core::{
     log::Block,
     named::KeyRefusal,
     session::Stamp,
-    timing::{RESEND_WRITE_AFTER, WRITE_PATIENCE},
+    timing::{CALM_TERM, RESEND_WRITE_AFTER, WRITE_PATIENCE},
     write::{Outcome, WriteId},
 };
 use rand::{Rng, seq::IteratorRandom};
@@ -313,6 +313,7 @@ impl Forwards {
     ) {
         if stamp.term != self.term {
             (self.term, self.stalled) = (stamp.term, false);
+            cx.follows_a_calm_term = cx.now >= cx.term_at + CALM_TERM;
             (cx.term_at, self.has_dialled) = (cx.now, false);
             self.waiting.retain(|_, waiting| waiting.client.is_some());
             self.waiting

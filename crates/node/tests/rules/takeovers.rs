@@ -50,9 +50,11 @@ fn a_terms_first_news_crosses_an_ocean_ahead_of_its_backlog() {
     };
     script.change(Change::Slot(OTHER, Arc::new(far)));
     script.confirm();
-    script.pass(2 * SECOND);
-    script.commit();
-    script.confirm();
+    for _ in 0..3 {
+        script.pass(2 * SECOND);
+        script.commit();
+        script.confirm();
+    }
     script.outputs.clear();
     let write = Write::new("name", Action::put("value"), Condition::Always);
     script.handle(Event::Request(Request::Write {
@@ -85,4 +87,11 @@ fn a_terms_first_news_crosses_an_ocean_ahead_of_its_backlog() {
 
     script.pass(2 * SECOND);
     assert_eq!(news(&script, OTHER).last(), Some(&(true, false)));
+
+    // After so short a term, the network may be full.
+    script.outputs.clear();
+    script.begin_term(ME);
+    script.pass(MOMENT);
+    let news = news(&script, OTHER);
+    assert!(!news.is_empty() && news.iter().all(|it| !it.1), "{news:?}");
 }

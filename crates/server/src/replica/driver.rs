@@ -72,6 +72,8 @@ pub(super) struct Driver {
     /// The other slots, with their addresses.
     others: Vec<(u8, String)>,
     term_led: Option<u64>,
+    /// When that last became a new term.
+    term_at: Option<std::time::Instant>,
 }
 
 impl Driver {
@@ -94,6 +96,7 @@ impl Driver {
             last_lease: None,
             others,
             term_led: None,
+            term_at: None,
             registry,
             network,
             disks,
@@ -343,7 +346,11 @@ impl Driver {
     /// A new term's first blocks are carried on links that have been idle since the last one's.
     fn expect_backlog(&mut self) {
         let term = self.registry.term_led();
-        if std::mem::replace(&mut self.term_led, term) != term && term.is_some() {
+        if std::mem::replace(&mut self.term_led, term) != term
+            && term.is_some()
+            && (self.term_at.replace(std::time::Instant::now()))
+                .is_none_or(|at| at.elapsed() >= kedge_core::timing::CALM_TERM)
+        {
             for (slot, address) in &self.others {
                 self.network.expect_backlog_to_slot(*slot, address);
             }
