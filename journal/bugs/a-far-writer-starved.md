@@ -20,6 +20,6 @@
 **Fix.** A write that is sent anew names its *series*. If it is overtaken again, the sequencer keeps the same writes waiting until that series is back, or for 500 ms. It decides those that it waited for first. The rule that refuses is unchanged, so no clock decides more than a delay.
 A first refusal makes nobody wait, since it mostly means only that the lease was a second old.
 
-**Cost.** Format 8. The far write takes five round trips, and near ones that are the same wait for two. The limit stays under the second after which a waiting write counts against the sequencer. So a writer that needs over 500 ms to come back can still starve. The far worker then took the lock in 14 of 16 tries, and found it held in the others.
+**Cost.** Format 8. The far write takes five round trips, and near ones that are the same wait for two. The limit stays under the second after which a waiting write counts against the sequencer. So a writer that needed over 500 ms to come back [could still starve](a-very-far-writer-starved.md). The far worker then took the lock in 14 of 16 tries, and found it held in the others.
 
 **Tests.** `the_same_writes_wait_for_those_that_were_overtaken_twice_and_the_first_of_those_wins` and the two after it, and `a_write_that_was_overtaken_twice_gets_the_lock_before_one_that_came_meanwhile`.

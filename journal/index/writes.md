@@ -32,6 +32,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | Entry | Release | Status |
 |---|---|---|
 | [A write that had applied got 429](../bugs/an-applied-write-got-429.md) | 0.8.0 | current |
+| [A writer over 250 ms away still starved](../bugs/a-very-far-writer-starved.md) | 0.8.0 | current |
 | [A repeat with a condition was another write](../bugs/a-repeat-with-a-condition-was-another-write.md) | 0.8.0 | current |
 | [A plain write was born too late](../bugs/a-plain-write-was-born-too-late.md) | 0.8.0 | current |
 | [A far writer starved beside near ones that made the same write](../bugs/a-far-writer-starved.md) | 0.8.0 | current |

@@ -32,6 +32,8 @@ pub const RENEWAL_BEAT: Duration = Duration::from_millis(64);
 pub const RESEND_WRITE_AFTER: Duration = Duration::from_millis(700);
 /// How long the sequencer keeps writes waiting for an overtaken one that is the same.
 pub const MAX_GATHERING: Duration = Duration::from_millis(500);
+/// If it is not back by then, they are told to ask again, and wait again.
+pub const GATHERINGS_IN_A_ROW: usize = 3;
 /// Several times as long as a client retries.
 pub const RECEIPTS_KEPT_FOR: Duration = Duration::from_secs(60);
 /// Some node hears from each running client within this time, also one that has just lost its nodes.
@@ -118,6 +120,11 @@ const _: () = {
     // A far write gets its refusal and a new lease, and comes back, while the others wait. Those are not sent again.
     assert!(within(&[TRIP; 3], MAX_GATHERING));
     assert!(within(&[MAX_GATHERING, TRIP], RESEND_WRITE_AFTER));
+    // If it never does, they are still on time.
+    assert!(within(
+        &[MAX_GATHERING; GATHERINGS_IN_A_ROW],
+        OTHER_ON_TIME.saturating_sub(TRIP)
+    ));
 
     // Nobody takes an idle node, or an idle sequencer, for a dead one.
     assert!(within(&[IDLE_CONFIRM_PERIOD, TRIP, TRIP], OUT_OF_TOUCH));

@@ -371,13 +371,28 @@ fn the_same_writes_wait_for_those_that_were_overtaken_twice_and_the_first_of_tho
     );
 }
 
+/// As a near caller does, who sends it anew after each refusal. Returns the tenths of a second that each attempt waited.
+fn take_the_lock(scene: &mut Scene) -> Vec<usize> {
+    let mut waits = Vec::new();
+    while waits.len() < 10 {
+        scene.arrive(0, scene.told(&lock(), waits.first().map(|_| 9)));
+        let answer = (0..10).find_map(|tenths| Some((tenths, scene.decided_soon().pop()?.1)));
+        let (tenths, outcome) = answer.unwrap();
+        waits.push(tenths);
+        if outcome != Outcome::Overtaken {
+            outcome.into_result().unwrap();
+            break;
+        }
+    }
+    waits
+}
+
 #[test]
 fn they_wait_only_for_a_while_and_not_for_a_first_attempt() {
-    for (series, tenths) in [(None, 0..1), (Some(1), 3..6)] {
-        let mut scene = with_overtaken(&[series]);
-        scene.arrive(0, scene.told(&lock(), None));
-        let waited = (0..10).position(|_| !scene.decided_soon().is_empty());
-        assert!(waited.is_some_and(|it| tenths.contains(&it)), "{waited:?}");
+    for (series, attempts, tenths) in [(None, 1, 0..1), (Some(1), 3, 3..6)] {
+        let waits = take_the_lock(&mut with_overtaken(&[series]));
+        assert_eq!(waits.len(), attempts);
+        assert!(waits.iter().all(|it| tenths.contains(it)), "{waits:?}");
     }
 }
 
@@ -385,10 +400,7 @@ fn they_wait_only_for_a_while_and_not_for_a_first_attempt() {
 fn a_write_that_comes_back_too_late_undoes_nothing() {
     let mut scene = with_overtaken(&[Some(1)]);
     let held = scene.told(&lock(), Some(1));
-    scene
-        .deliver(scene.told(&lock(), None))
-        .into_result()
-        .unwrap();
+    take_the_lock(&mut scene);
     scene
         .write(always("db", Action::Delete))
         .into_result()
@@ -438,13 +450,34 @@ fn a_repeat_that_tells_no_intent_stops_an_attempt_that_told_it() {
 }
 
 #[test]
+fn a_write_that_takes_over_half_a_second_to_come_back_gets_its_turn() {
+    for tenths in [6, 12] {
+        let mut scene = with_overtaken(&[Some(1)]);
+        let far = scene.told(&lock(), Some(1));
+        scene.arrive(0, scene.told(&lock(), None));
+        for _ in 0..tenths {
+            for (_, outcome) in scene.decided_soon() {
+                assert_eq!(outcome, Outcome::Overtaken);
+                scene.arrive(0, scene.told(&lock(), Some(2)));
+            }
+        }
+        scene.arrive(1, far);
+        assert!(matches!(
+            scene.decided_soon()[..],
+            [
+                (1, Outcome::Done { .. }),
+                (0, Outcome::VersionMismatch { .. })
+            ]
+        ));
+    }
+}
+
+#[test]
 #[should_panic(expected = "overtaken again")]
-fn known_issue_a_write_that_takes_over_half_a_second_to_come_back_gets_no_turn() {
+fn known_issue_a_write_that_takes_over_1500_ms_to_come_back_gets_no_turn() {
     let mut scene = with_overtaken(&[Some(1)]);
     let far = scene.told(&lock(), Some(1));
-    scene.arrive(0, scene.told(&lock(), None));
-    (0..6).for_each(|_| drop(scene.decided_soon()));
-    scene.arrive(0, scene.told(&always("db", Action::Delete), None));
-    scene.decided_soon();
+    take_the_lock(&mut scene);
+    scene.write(always("db", Action::Delete));
     assert!(scene.deliver(far) != Outcome::Overtaken, "overtaken again");
 }

@@ -28,7 +28,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use decided::{Decided, WriteKey};
-use gatherings::Gatherings;
+use gatherings::{Gatherings, Turn};
 use hashbrown::HashMap;
 use kedge_core::{
     clock::Span,
@@ -174,7 +174,7 @@ impl Draft {
 
     /// Gives the write a receipt, or none if it can't be decided yet; its sender then asks again.
     pub fn take(&mut self, forwarded: Forwarded, facts: &Facts<'_>) {
-        self.take_or_gather(forwarded, true, facts);
+        self.take_or_gather(forwarded, Turn::MayWait, facts);
     }
 
     pub fn has_gathered_write(&mut self, cx: &mut Context) -> bool {
@@ -184,10 +184,10 @@ impl Draft {
     /// Decides the next write that has waited for others like it, if there is one.
     pub fn take_gathered_write(&mut self, facts: &Facts<'_>) -> bool {
         let write = self.gatherings.next_released();
-        (write.map(|it| self.take_or_gather(it, false, facts))).is_some()
+        (write.map(|(it, turn)| self.take_or_gather(it, turn, facts))).is_some()
     }
 
-    fn take_or_gather(&mut self, forwarded: Forwarded, may_wait: bool, facts: &Facts<'_>) {
+    fn take_or_gather(&mut self, forwarded: Forwarded, turn: Turn, facts: &Facts<'_>) {
         self.bytes += forwarded.weight();
         let mut receipt = Receipt {
             ticket: forwarded.ticket,
@@ -216,15 +216,17 @@ impl Draft {
                 None if job.id.birth < facts.receipts_since => Outcome::IdTooOld,
                 // † A recovery can lower the head. A receipt at or below the birth could be forgotten unnoticed.
                 None if job.id.birth > self.header.height => Outcome::IdTooOld,
-                None if may_wait && self.must_wait((job, app_id), &receipt, facts) => {
+                None if turn == Turn::MayWait && self.must_wait((job, app_id), &receipt, facts) => {
                     return self.gatherings.join(receipt.request, forwarded);
                 }
-                None => match self.decide(job, app, &receipt, facts) {
+                None => match self.decide((job, turn), app, &receipt, facts) {
                     Some(outcome) => outcome,
                     None => return self.keep(forwarded),
                 },
             };
-            if earlier.is_none() && job.id.may_repeat() {
+            // Nobody waits for one that has only made way.
+            let has_made_way = (turn, receipt.outcome) == (Turn::AskAgain, Outcome::Overtaken);
+            if earlier.is_none() && job.id.may_repeat() && !has_made_way {
                 self.note_repeatable((job, app_id), &receipt, version, facts);
             }
         }
@@ -275,7 +277,7 @@ impl Draft {
 
     fn decide(
         &mut self,
-        job: &ClientWrite,
+        (job, turn): (&ClientWrite, Turn),
         authorized: Option<&App>,
         receipt: &Receipt,
         facts: &Facts<'_>,
@@ -283,7 +285,8 @@ impl Draft {
         let Some(app) = authorized else {
             return Some(Outcome::Forbidden);
         };
-        let is_overtaken = self.is_overtaken((job, app.id), receipt, facts);
+        let is_overtaken =
+            turn == Turn::AskAgain || self.is_overtaken((job, app.id), receipt, facts);
         // † Its condition, its number and its shift could each rest on a record that is old or gone.
         if facts.store.lost_app() == Some(app.id) {
             return Some(Outcome::LostRecord);
