@@ -7,6 +7,8 @@
 **Mend.** For the first second of a silence, a client that had no refuge when it began holds nothing. In `a_young_client_that_has_no_refuge_waits_only_for_its_dial` the longest wait was 1,093 ms, and is under 500.
 
 ## Not landed: a refuge on time
+[It landed in 0.8.0](../mistimed-spares.md).
+
 The first refuge is due after a second, but waits for the next upkeep, which comes every 2 s. Commit fcc925a3 wakes for it. With both changes seed 104 had 12 late, and [the table](../the-rig-at-0.7.0.md) has more runs.
 
 It deals the simulated fleets anew, and two tests then fail. The differences are within their spread, and both hold only by the luck of seed 1:

@@ -82,12 +82,12 @@ A client is *in a crowd* if one of its nodes has 250 sessions or connections for
 
 | When | A client in a crowd |
 |---|---|
-| Always | Keeps a session in each of the two nearest other regions. Before it hedges, gives a derive 50 ms beyond the node's distance, a read 0.6 s, and a renewal a quarter of what is left of the lease. Renews up to 0.5 s early, if that shares a datagram |
+| Always | Keeps a session in each of the two nearest other regions. Before it hedges, gives a derive 50 ms beyond the node's distance, a read 0.25 s, and a renewal a quarter of what is left of the lease, or an eighth at a quiet spare. Renews up to 0.5 s early, if that shares a datagram |
 | A derive is overdue | Sends it to each other region by the last moment at which that could answer on time. Further copies wait 0.6 s or more |
 | Any of its nodes states a queue of 10 ms | Dials no spare |
-| Its best node states a queue, or the last to answer did | Holds a request for about five times that long, so that later ones share its datagram. It holds none for more than 130 ms less the node's distance |
-| That node's queue is 150 ms, or no node has answered a derive in time | Holds it for up to 1 s, or until a node calls back. If all its nodes are so, it sends no copy for 3 s |
-| Its region is lost | Uses the nearest other region. As a queue grows there, more and more clients use the next |
+| Its best node states a queue, or the last to answer did. A refuge's does not count for home | Holds a request for about five times that long, so that later ones share its datagram. It holds none for more than 130 ms less the node's distance |
+| That node's queue is 150 ms, or no node has answered a derive in time | Holds it for up to 1 s, or until a node calls back or shows room. If all its nodes are so, it sends no copy for 3 s |
+| Its region is lost | Uses the nearest other region. As a queue grows there, more and more clients use the next. They come back over several seconds |
 
 After a stall of the registry, a node with 256 sessions has many reads and renewals ready at once. It sends those that have waited 250 ms oldest first, a third faster than they came.
 

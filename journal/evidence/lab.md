@@ -139,7 +139,7 @@ first come, first served. A thread on the server's cores, at a higher priority, 
 limit on cores begin with the first phase, 5 s after the clients have connected. There are no proxies, so TCP's own round trip is delayed too, and a partition loses real packets. All faults work but `add`, `clone`, `tamper_network` and `redirect_network`.
 
 With `tunnel = { us = 140, packets = 28000 }` in the toll, each key node has a *tunnel* in place of its card. That is one queue of so many `packets` for both directions, of which each takes `us` microseconds
-and none of the node's CPU. It fills while the node's cores have room. `toll/tunnel.toml` grows a fleet behind one. With `clients_only = true`, the servers' own packets go round it.
+and none of the node's CPU. It fills while the node's cores have room. `toll/tunnel.toml` grows a fleet behind one. With `clients_only = true`, the servers' own packets go round it. With `from_the_start = true` in the toll, clients connect under it too.
 
 | | Card | Tunnel |
 |---|---|---|

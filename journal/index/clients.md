@@ -5,7 +5,9 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Decisions
 | Entry | Release | Status |
 |---|---|---|
+| [Derives that were held when their region went](../mistimed-spares.md) | 0.8.0 | current |
 | [First keys while a region is down](../first-keys-while-a-region-is-down.md) | 0.8.0 | current |
+| [A read's first hedge in a crowd](../a-reads-first-hedge.md) | 0.8.0 | current |
 | [The floor of plain clients in a cut](../the-floor-of-plain-clients.md) | 0.7.0 | current |
 | [Opening a session in datagrams](../opening-in-datagrams.md) | 0.7.0 | current |
 | [Telling noise from a queue](../noise-and-queues.md) | 0.7.0 | current |
@@ -53,6 +55,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A request right behind its finish got a reset](../bugs/a-request-right-behind-its-finish.md) | 0.8.0 | current |
 | [A login's taps and dials called each other off](../bugs/a-logins-ways-called-each-other-off.md) | 0.8.0 | current |
 | [In an election, a login went to a far or a dead replica](../bugs/a-login-went-to-a-dead-replica.md) | 0.8.0 | current |
+| [A lease lapsed beside a node that served](../bugs/a-lease-lapsed-beside-a-fifth-node.md) | 0.8.0 | current |
 | [A late pong passed for a cut, for a whole election](../bugs/a-late-pong-passed-for-a-cut.md) | 0.8.0 | current |
 | [A held write undid what followed its repeat, without an agent](../bugs/a-held-write-undid-a-direct-clients-repeat.md) | 0.8.0 | current |
 | [A client whose own nodes were silent waited for a stall to end](../bugs/a-client-waited-out-its-silent-nodes.md) | 0.8.0 | current |
