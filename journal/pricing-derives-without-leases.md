@@ -26,6 +26,8 @@ Late requests, in development builds on seven cores. Each figure is one run, and
 
 In the main job, the loss of the sequencer, the leader or a node made one derive late. All the rest came with the cut of us-west. Its median derive takes 85 ms in place of 4.
 
+[At full size](where-the-time-goes.md#without-leases), 99.695% were on time without leases, and 99.989% with them.
+
 ## What was changed
 | Change | Why |
 |---|---|

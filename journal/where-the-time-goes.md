@@ -133,3 +133,99 @@ The machines were held for 29 minutes, or 310 core-hours. About 85 of those were
 3. What does `lease-derives off` for every app cost in the main job?
 
 One machine carries a twentieth of that fleet. The scripts are first proved at a fifth of the size, which also shows whether this round's fixes have made a crowd's service worse.
+
+### Setting the load's stalls apart
+Each load process has a task that should run every 10 ms, behind its clients' own work, and notes when it ran over 10 ms late. A request is *touched* if such stalls took over a fifth of the time that it was allowed, or if it was sent that late.
+The window is the allowed time, and not the time that the request took. Otherwise a request that the cluster held for long would be likelier to meet a stall, and be excused by it.
+
+The headline counts every request. The share among the untouched can err both ways. It misses a stall of the machine's tunnel, and counts a starved key node against Kedge. But it leaves out any lateness that the library's own work caused by stalling the load, which is likeliest just after a fault.
+
+### The fifth of the size
+Nine nodes, 50,000 clients and 18 load machines played the killed workload in 120 s. 24be47ac had 99.987% on time, and 99.995% of the untouched. 258fb042 had 99.48% and 99.989%, but one load machine had lost half its cores by then, and had 99% of the late requests. So the fixes had made nothing plainly worse.
+
+Profiles there gave two things. Looking up the machines' names took 17% of a load machine during a fault, so the next runs used addresses. And a search of the changed mappings was the top function of every client thread, which [led to a fix](what-the-fixes-since-0.7.0-cost.md).
+
+## The fourth table
+258fb042, with the lab's new measure, and 9806368c ran on the same machines, once each, the later build first. Each had its own library in the load. The cluster had witnesses, 30 key nodes of 8 cores and one that joins, and 5 replicas of 4.
+There were 114 load machines of 4 cores, with three processes each. Of 181 machines, the 27 that lost most to their hosts in a trial of 12 s were left out: 18 for the load, 6 key nodes and 3 replicas. The hosts were also better than for the third table, so compare only within this one. The MTU was 60,000.
+
+Each run was `quarter-million-killed.toml`, and then `quarter-million-second-region.toml` on the same cluster. None broke a promise.
+
+| The main job: 240 s, 145 million requests | 258fb042 | 9806368c | The limit, and how it is counted |
+|---|---|---|---|
+| **On time, of all** | 99.966% | **99.989%** | 99.999% is the target: 1,450 late |
+| Late | 48,803 | 15,544 | |
+| Touched by a stall of the load: requests; late ones | 654,720; 33,305 | 369,906; 12,337 | |
+| **On time, of the untouched** | 99.9893% | **99.9978%** | |
+| Untouched and late: until the region's loss, with every other fault | 3,879 | 494 | 0 |
+| The loss's first 2 s, and the second before | 2,149 | 520 | 0 for settled clients |
+| The rest of its 20 s | 6,775 | 1,071 | A few new clients' |
+| The 10 s after its return | 771 | 971 | 0 |
+| The last 80 s, 60 of them with 5,000 logins a second | 1,924 | 151 | 0 |
+| A quiet derive: typical; slowest 1%, ms | 7.2; 89 | 5.9; 50 | 2, the least round trip |
+| A quiet read | 90; 196 | 91; 163 | 67 |
+| A quiet write | 127; 264 | 126; 251 | About 68, and a trip to a witness |
+| A new client's first key | 114; 224 | 111; 195 | 71 |
+| The slowest 1% of reads while the region is down, ms | 769 | 413 | About 150 after noticing |
+| Of writes, while the killed sequencer is down | 1,184 | 475 | About 200 |
+| The longest pause in writes, s | 1.05 | 0.27 | Not like for like: only the earlier build lost a term when two nodes were paused |
+
+| Half of the machines; 90%; the last | 258fb042 | 9806368c |
+|---|---|---|
+| Loading 5 million secrets, s | 162; 169; 170 | 162; 168; 169 |
+| Connecting 250,000 clients, s | 114; 117; 121 | 19; 20; 21 |
+| A key node's 8 cores: in programs | 1.09; 1.31; 1.46 | 0.94; 1.13; 1.32 |
+| In the kernel, with the tunnel's packets | 1.90; 2.05; 2.19 | 1.82; 2.00; 2.17 |
+| Waiting for the disk | 0.10; 0.12; 0.16 | 0.09; 0.12; 0.13 |
+| Withheld by the host | 0.76; 1.42; 1.98 | 0.70; 1.27; 2.11 |
+| Idle, waiting for requests and quorums | 3.84; 4.43; 6.23 | 4.24; 4.77; 6.76 |
+| Its client threads, in cores. The limit is 0.5 | 1.07; 1.25; 1.29 | 0.88; 1.04; 1.17 |
+| Its packets a second, in and out. The limit is 40,000 | 60,000; 69,000; 70,000 | 57,000; 70,000; 73,000 |
+| A replica's 4 cores: in programs; kernel; idle, at the median | 0.50; 1.14; 1.93 | 0.54; 1.14; 1.92 |
+| A load machine's 4: withheld | 0.30; 0.75; 1.56 | 0.23; 0.57; 1.22 |
+| Seconds for which one of its processes stalled, in the whole run | 0.8; 7.4; 15.7 | 0.6; 3.5; 12.4 |
+
+**Why the last were last.** The servers still mostly wait. The load's stalls touched a quarter of a percent of the requests, and 79% of the late ones. In a sample of those, three of the 114 load machines had over 60%, and half had none. So the load still decides the headline, though it has a quarter more machines, picked hosts and no look-ups. Its machines were half idle: what stalls it is a core that the host takes away for a moment.
+
+Of the 3,207 others, four fifths came in the 30 s from the region's loss. That is the only stretch that misses 99.999% among the untouched. Its return is no better than before, and is not traced. Nor is it known why the earlier build took six times as long to connect.
+
+### A second region restarts
+us-west is killed, and 15 s later us-east for 1 s, each with its replicas and its witness.
+
+| | 258fb042 | 9806368c | The limit |
+|---|---|---|---|
+| Late of 14.5 million, with one region down: all; untouched | 14,100; 2,259 | 788; 580 | |
+| Late of 21.7 million, from the second's loss | 2.78 million | **3.32 million** | About 300,000: the reads, writes and logins of 3 s |
+| Of those, touched by a stall of the load | 4% | 2% | |
+| The pause in writes, with the second of downtime, s | 4.6 | **5.5** | About 3.5: 1, and 8 trips of 80 ms, and 1.6 to open a store |
+| Its nodes served after their start: the first; the last, s | 2.6; 2.8 | 2.5; 3.0 | |
+| Seconds with under 99% on time | 11 | 12 | |
+
+So witnesses work on separate machines: the replicas had a quorum 1.2 s after their start, and nothing waited for the lost region. **But this is no better than 0.7.0, and in this one pair of runs it is worse.**
+
+The roll call is no longer what is late. For 3 s, ten nodes get the whole fleet, and their machines' tunnels can't carry it. Their one thread was 94% busy, and each dropped about 9,000 packets a second. The clients sent 12,500 packets a second from each load machine, where they send 6,800 at rest.
+In the worst second 1% of the derives were on time, although derives need no majority. At a calm fleet's 2.9 packets a request, the 160,000 a second that each node did carry would have served nine tenths. The restarted nodes' handshakes then share the same full queues. This is the [known collapse behind a deep queue](noise-and-queues.md#what-is-left), and nothing was tried against it here.
+
+Three changes to the restart landed after this build, and were not run at this size.
+
+### Without leases
+9806368c played the main job again with `lease-derives off` for every app, and a million secrets.
+
+| | With leases | Without |
+|---|---|---|
+| On time: all; the untouched | 99.989%; 99.9978% | 99.695%; 99.850% |
+| Untouched and late: before the region's loss; its first 2 s; later | 494; 520; 2,193 | 44,311; 121,764; 49,714 |
+| A derive: typical; slowest 1%, ms | 6; 50 to 111 | 93; 190 |
+| A new client's first key, typical | 111 | 198 |
+| A key node's client threads, in cores; its packets a second | 0.88; 57,000 | 1.18; 62,000 |
+
+It makes 67 times as many untouched requests late, [as its floor foretold](pricing-derives-without-leases.md). Even at rest 0.07% are, since a derive has 160 ms of room for jitter where it had 245. So leases stay the default.
+
+### What stands in the way now
+| What | The measurement |
+|---|---|
+| Hosts that take cores away | 79% of the late requests were touched by a stall of the load. Only machines with cores of their own can show 99.999% of all |
+| The 30 s from a region's loss | 2,562 untouched late requests, where the whole run may have 1,450 |
+| One region can't carry the fleet's packets here, and then wastes what it can carry | 3.3 million late, against about 300,000 |
+
+Both clusters together cost 452 core-hours.
