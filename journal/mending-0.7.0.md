@@ -3,11 +3,14 @@
 Commit 258fb042 is release 0.7.0. The work after it was kept, and [its fields moved to format 8](bugs/format-7-changed-after-its-release.md). `testing/cases/tests/cases.toml` lists the open bugs that have a case, by rank, and the known issues have the rest.
 
 ## Take these first
-1. **The five ways to lose a write.** [The roll call's model](a-model-of-the-roll-call.md) has the price of two, and what failed for strangers. The one from a cluster's first second has a fix to try: bind the founders in the claim. Four callers of `has_words_through` may [take a reused epoch for another's](bugs/a-reused-epoch-passed-for-a-witnessed-order.md).
-2. **The failures below that are not traced.**
-3. **Changes of format,** while format 8 is open: that claim, a branch's id in leases for `many_epochs…`, the witnesses' note of a block that changed nothing, and recoveries after hundreds of changes of admins. The last has no expected failure, nor has a flood that uses up a steward's room.
-4. **What the fixes cost in speed.** [The highest rate of writes](fewer-blocks-and-hand-overs.md#result) is a tenth lower, and has not been profiled. [The rest](what-the-fixes-since-0.7.0-cost.md) is small. The rig has not run, so the clients' new fall-back has met no crowd.
-5. The other rank 2 cases, the known issues under overload, and the [checks that are owed](changed-checks-since-0.7.0.md#weaker-since-then).
+1. **What the last testers found,** and the fixes that [no tester has seen](#what-testers-found).
+2. **The four ways to lose a write.** [The roll call's model](a-model-of-the-roll-call.md) has the price of two, and what failed for strangers. A fifth case, by reading, can [lose an order](bugs/a-recovery-took-its-own-epochs-for-anothers.md).
+3. **The failures below that are not traced.**
+4. **What the work on speed made worse or left.** [The highest rate of writes](fewer-blocks-and-hand-overs.md#result) is a tenth lower than 0.7.0's, and has not been profiled. [Side connections](a-backlog-on-a-cold-link.md) are new, and not settled behind short queues. [A second region's restart](where-the-time-goes.md#a-second-region-restarts) swamps the third.
+5. The two rank 2 cases, the known issues under overload, and the [checks that are owed](changed-checks-since-0.7.0.md#weaker-since-then).
+
+The changes of format that were planned are made. By their reader's estimate, five small bugs would need one more each, and none was tried: `new_papers_outgrow…`, `a_stranger_that_has_lost_its_view…`, `an_abandoned_removal…`, `a_blob_with_an_altered_name…` and `a_later_backup_holds…`.
+`an_accepted_loss_shows_no_noted_write` needs none: `resumption` should ask for agreement when a node's `noted` or `highest_stored` is past the tip.
 
 Without witnesses, restarts wait more often than in 0.7.0, and the model won nothing back. It showed that no rule can spare two dead members, or one once another has left.
 
