@@ -140,6 +140,8 @@ The window is the allowed time, and not the time that the request took. Otherwis
 
 The headline counts every request. The share among the untouched can err both ways. It misses a stall of the machine's tunnel, and counts a starved key node against Kedge. But it leaves out any lateness that the library's own work caused by stalling the load, which is likeliest just after a fault.
 
+A reviewer objected that a stall of 51 ms sets apart even a derive that was never answered, and proposed to excuse a late request only for as long as its stall. I kept the rule, since it picks requests without looking at their outcome, and drops those on time with the late ones. The stricter count was not made. So the true share lies between the two figures, and only the headline is held against the target.
+
 ### The fifth of the size
 Nine nodes, 50,000 clients and 18 load machines played the killed workload in 120 s. 24be47ac had 99.987% on time, and 99.995% of the untouched. 258fb042 had 99.48% and 99.989%, but one load machine had lost half its cores by then, and had 99% of the late requests. So the fixes had made nothing plainly worse.
 

@@ -353,7 +353,11 @@ def other_founders():
         need(until(lambda: cluster.is_ready(a), 20) or CONTROL, "A did not serve")
         log(words(cluster, "app", "create", "pay"))
         is_written = client.is_written(a, "db", "new", 15)
-        log(client.call(a, "PUT", "/v1/secrets/other", "new"))
+        refusal = client.call(a, "PUT", "/v1/secrets/other", "new")
+        need(
+            is_written or "another master secret" in refusal[1],
+            f"the early disks failed the write for another reason: {refusal}",
+        )
         time.sleep(2), cut_power(a, d, e, *replicas)
         put_back(late), cluster.network.cut_off(), start(*replicas)
         answer = client.read(b, "db", 20)

@@ -2,8 +2,9 @@
 
 import subprocess
 
-from rigs.cluster import KEDGE, until
+from rigs.cluster import KEDGE, Client, until
 from rigs.exports import Cluster
+from rigs.verdict import need
 
 
 def openssl(c, options):
@@ -23,6 +24,26 @@ def bundle(c, *names):
     file = c.dir / ("+".join(names) + ".pem")
     file.write_text("".join((c.dir / f"{it}.crt").read_text() for it in names))
     return file
+
+
+def leaf(c, name, by, uri):
+    ext = f"-addext basicConstraints=CA:FALSE -addext extendedKeyUsage=clientAuth -addext subjectAltName=URI:{uri}"
+    openssl(
+        c,
+        f"-subj /CN={name} -keyout {name}.key -out {name}.crt -CA {by}.crt -CAkey {by}.key {ext}",
+    )
+    (c.dir / f"{name}.pem").write_text(
+        (c.dir / f"{name}.crt").read_text() + (c.dir / f"{name}.key").read_text()
+    )
+    client = Client.__new__(Client)
+    client.cluster, client.profile = c, c.dir / f"{name}.toml"
+    client.tls = client.new_tls()
+    return client
+
+
+def fence(c):
+    c.must("release", "revoke", c.exe)
+    need(until(lambda: c.serving() == 0, 25), "the cluster did not stop")
 
 
 def restored(maker, by, *files, exe=KEDGE):
