@@ -99,10 +99,14 @@ fn after(policy: &Policy, order: Order, day: u64) -> Policy {
     policy
 }
 
-fn first() -> Policy {
+fn without_a_ca() -> Policy {
     let mut policy = Policy::first(&TrustRoot::empty(Format::NEWEST));
     policy.apply(PolicyChange::App(pay(), Quota::default()));
-    after(&policy, ORDERS[0], 0)
+    policy
+}
+
+fn first() -> Policy {
+    after(&without_a_ca(), ORDERS[0], 0)
 }
 
 /// The CA's keys and mappings, unless it is revoked, and whether the generation is in use and the client revoked.
@@ -223,4 +227,30 @@ fn a_ca_that_was_barred_for_its_keys_regains_no_mapping_that_had_ended() {
     last.apply(PolicyChange::AddClientCa(narrowed));
     let twice = restored_again(&tuesday, &restored(&first(), &last));
     assert_eq!(rights(&twice), rights(&last));
+}
+
+/// Monday's backup is restored, and then Tuesday's. A direct restore of Tuesday's keeps Wednesday's order.
+fn second_restore_keeps(wednesday: Order, monday: &Policy, tuesday: Order, bug: &str) {
+    let tuesday = after(monday, tuesday, 2);
+    let last = after(&tuesday, wednesday, 3);
+    let direct = rights(&restored(&tuesday, &last));
+    assert_ne!(direct, rights(&tuesday));
+    let twice = rights(&restored_again(&tuesday, &restored(monday, &last)));
+    assert_eq!(twice, direct, "{bug}");
+}
+
+#[test]
+#[should_panic(expected = "the key is back")]
+fn known_issue_two_restores_bring_back_a_key_of_a_ca_that_the_older_backup_lacks() {
+    let (both, one) = (List(&[1, 2], "a"), List(&[1], "a"));
+    second_restore_keeps(one, &first(), both, "with the CA");
+    second_restore_keeps(one, &without_a_ca(), both, "the key is back");
+}
+
+#[test]
+#[should_panic(expected = "the mapping is back")]
+fn known_issue_two_restores_bring_back_a_mapping_that_the_older_backup_lacks() {
+    let (a, b) = (List(&[1], "a"), List(&[1], "b"));
+    second_restore_keeps(a, &after(&first(), b, 1), b, "with the mapping");
+    second_restore_keeps(a, &first(), b, "the mapping is back");
 }
