@@ -21,13 +21,19 @@ fn on_probation() -> World {
 
 /// Every disk, just after the leader has logged an objection, and so an epoch, that its successor never has.
 fn with_an_uncommitted_objection(world: &mut World) -> Snapshot {
+    with_an_uncommitted_epoch(world, |world, leader| {
+        let seen = Mark::of_epoch(0, world.view().epoch + 1);
+        world.send_as(world.nodes[0].boot.id, leader, ToRegistry::Object(seen));
+    })
+}
+
+fn with_an_uncommitted_epoch(world: &mut World, log: impl FnOnce(&mut World, usize)) -> Snapshot {
     let leader = world.leader().unwrap();
     world.nodes[0].boot.move_to(leader);
     world.run(1000);
     let mut all = snapshot(world);
-    let seen = Mark::of_epoch(0, world.view().epoch + 1);
     world.replicas[leader].is_cut_off = true;
-    world.send_as(world.nodes[0].boot.id, leader, ToRegistry::Object(seen));
+    log(world, leader);
     world.run(100);
     all.registry[leader].clone_from(&world.replicas[leader].disk);
     world.kill_replica(leader);
@@ -201,4 +207,39 @@ fn nor_is_one_that_no_node_has_saved_if_the_witnesses_know_of_no_more() {
     (0..3).for_each(|node| drop(world.reboot(node)));
     await_done(&mut world, &order);
     assert_eq!(world.view().policy.apps.len(), 3);
+}
+
+/// The replicas go back to before it, although it has said "Done".
+fn stops_or_keeps_a_revocation(cut_after_ms: u64) -> bool {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let order = world.draft(create(&["logged"]));
+    let order = Call::Order(Box::new(world.keys.endorse(order)));
+    let old = with_an_uncommitted_epoch(&mut world, |world, leader| {
+        (world.replicas[leader].is_cut_off, world.called) = (false, Some(leader));
+        world.begin_call(world.session(&world.keys.admins[0]), order);
+        world.run(cut_after_ms);
+        (world.replicas[leader].is_cut_off, world.called) = (true, None);
+    });
+    world.must(Action::Revoke(instance("thief")));
+    world.stop_nodes(0..3);
+    restart_from(&mut world, old.registry);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    world.run(4000);
+    if !world.status().objectors.is_empty() {
+        return true;
+    }
+    write_up_to(&mut world, 20);
+    !admits(&world, "thief")
+}
+
+#[test]
+#[should_panic(expected = "the thief is back")]
+fn known_issue_a_cold_start_takes_a_cut_off_leaders_order_for_its_successors() {
+    assert!(stops_or_keeps_a_revocation(0));
+    // It logs the order only once it has heard from a quorum, which takes about so many milliseconds.
+    assert!(
+        (62..68).all(stops_or_keeps_a_revocation),
+        "the thief is back"
+    );
 }
