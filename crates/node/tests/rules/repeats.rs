@@ -1,6 +1,6 @@
 //! A write whose caller has repeated it under another id, as at another agent.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     log::Block,
@@ -51,8 +51,12 @@ impl Scene {
 
     /// What is decided in a tenth of a second, by ticket.
     fn decided_soon(&mut self) -> Vec<(u64, Outcome)> {
+        self.decided_within(10)
+    }
+
+    fn decided_within(&mut self, moments: u32) -> Vec<(u64, Outcome)> {
         let script = &mut self.script;
-        for _ in 0..10 {
+        for _ in 0..moments {
             script.pass(MOMENT);
             (script.last_block().iter()).for_each(|block| script.anchor(block));
             script.tell(ToNode::Notice(script.stamp));
@@ -371,14 +375,14 @@ fn the_same_writes_wait_for_those_that_were_overtaken_twice_and_the_first_of_tho
     );
 }
 
-/// As a near caller does, who sends it anew after each refusal. Returns the tenths of a second that each attempt waited.
-fn take_the_lock(scene: &mut Scene) -> Vec<usize> {
+/// As a near caller does, who sends it anew after each refusal. Returns how long each attempt waited.
+fn take_the_lock(scene: &mut Scene) -> Vec<Duration> {
     let mut waits = Vec::new();
     while waits.len() < 10 {
         scene.arrive(0, scene.told(&lock(), waits.first().map(|_| 9)));
-        let answer = (0..10).find_map(|tenths| Some((tenths, scene.decided_soon().pop()?.1)));
-        let (tenths, outcome) = answer.unwrap();
-        waits.push(tenths);
+        let answer = (1..=100).find_map(|it| Some((it, scene.decided_within(1).pop()?.1)));
+        let (moments, outcome) = answer.unwrap();
+        waits.push(MOMENT * moments);
         if outcome != Outcome::Overtaken {
             outcome.into_result().unwrap();
             break;
@@ -389,10 +393,13 @@ fn take_the_lock(scene: &mut Scene) -> Vec<usize> {
 
 #[test]
 fn they_wait_only_for_a_while_and_not_for_a_first_attempt() {
-    for (series, attempts, tenths) in [(None, 1, 0..1), (Some(1), 3, 3..6)] {
+    for (series, attempts, each_ms) in [(None, 1, 0..=100), (Some(1), 3, 301..=600)] {
         let waits = take_the_lock(&mut with_overtaken(&[series]));
         assert_eq!(waits.len(), attempts);
-        assert!(waits.iter().all(|it| tenths.contains(it)), "{waits:?}");
+        let is_within = |it: &Duration| each_ms.contains(&it.as_millis());
+        assert!(waits.iter().all(is_within), "{waits:?}");
+        let sum: Duration = waits.iter().sum();
+        assert!(sum <= Duration::from_millis(1500), "{waits:?}");
     }
 }
 
