@@ -32,7 +32,7 @@ A second model tester then broke this form on real processes:
 | Not raising the keys' date | The same, and a keeper's held copy could bring those keys back |
 | Keeping the old cluster's whole policy in the new one | It would double the view for good |
 
-**What is left.** The first restore can't pass on the end of a mapping, or of a CA's key, if its own backup lacked that mapping or that CA. The second says that it can't know all.
+**What is left.** The first restore can't pass on the end of a mapping, or of a CA's key, if its own backup lacked that mapping or that CA. The second says that it can't know all. The two `known_issue_two_restores_bring_back_…` show it.
 
 **Cost.** Three fields and one change of format 8. A retirement from before the raise has no date, and is always taken.
 

@@ -36,6 +36,6 @@ At any format, the witnesses' last order now takes a node's view.
 
 **Cost.** Nothing while blocks are anchored. My first form proposed an entry after every epoch, and with it one simulated flood had a wait of 185 ms, where its test allows 180. After a power cut just behind an epoch, a recovery before the next block can wait for members that an excuse would have spared. It can also drop an order that no node had saved, and that had not said "Done".
 
-**What is left, by reading.** A cold start without a recovery compares only numbers. A node that has the successor's epoch, and no later block, does not object. That takes a disk from the 200 ms after the order, and witnesses notice it.
+**What is left.** A cold start without a recovery compares only numbers. A node that has the successor's epoch, and no later block, does not object. That takes a disk from the 200 ms after the order, and witnesses notice it. `known_issue_a_cold_start_takes_a_cut_off_leaders_order…` loses a revocation so, with real replicas and scripted nodes. A leader logs an order only after hearing from a quorum, so the cut must come just after that.
 
 **Tests.** `recovery::epochs` in the registry's rules, and `an_epoch_is_sure_only_once_it_is_known_to_be_committed`.
