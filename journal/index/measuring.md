@@ -5,6 +5,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 ## Decisions
 | Entry | Release | Status |
 |---|---|---|
+| [The seconds after a fault, against 0.7.0](../the-seconds-after-a-fault.md) | 0.8.0 | current |
 | [Where the time goes at full size](../where-the-time-goes.md) | 0.7.0 | current |
 | [The regions' rig, and the main job, before 0.7.0](../the-rig-at-0.7.0.md) | 0.7.0 | current |
 | [0.7.0 beside 0.6.0 and the first working version](../figures-of-0.7.0.md) | 0.7.0 | current |
