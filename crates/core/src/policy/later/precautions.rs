@@ -64,6 +64,12 @@ impl Policy {
         };
     }
 
+    /// Only a named CA's listing has a date.
+    fn listed_ms(&self, hash: &Hash) -> Option<u64> {
+        let ca = self.client_cas.get(hash).or(self.revoked_cas.get(hash))?;
+        Some(ca.named.as_ref()?.as_of_ms)
+    }
+
     /// As its own restore had found the CAs, and those whose listings were then later than this backup's.
     pub(super) fn without_precautions(&self, backup: &Self, age: Age) -> (Self, BTreeSet<Hash>) {
         let (mut found, mut later) = (self.clone(), BTreeSet::new());
@@ -74,7 +80,10 @@ impl Policy {
                 (found.client_cas).extend(found.revoked_cas.remove_entry(hash));
                 found.standings.edit().remove(&subject);
                 let is_news = backup.standings.get(&subject) < Some(&barred.word);
-                later.extend((barred.has_later_listing && is_news).then_some(*hash));
+                // † It was later than another backup. Its cluster may have gone back to before this one.
+                let is_older = (found.listed_ms(hash).zip(backup.listed_ms(hash)))
+                    .is_some_and(|(own, backups)| own < backups);
+                later.extend((barred.has_later_listing && is_news && !is_older).then_some(*hash));
             }
         }
         for hash in backup.client_cas.keys().filter(|_| age == Age::Unknown) {
@@ -94,5 +103,55 @@ impl Policy {
             }
         }
         (found, later)
+    }
+}
+
+#[test]
+fn a_barred_listing_does_not_replace_a_backups_newer_one() {
+    use crate::{
+        format::Format,
+        policy::{ClientCa, ClientId},
+        trust::TrustRoot,
+    };
+
+    let listing = |key: u8, as_of_ms| {
+        let named = Named {
+            name: "corp".parse().unwrap(),
+            anchors: [(ClientId([key; 8]), vec![key])].into(),
+            as_of_ms,
+            keeper: None,
+            tokens: None,
+            twins: Default::default(),
+            presumed_twins: Default::default(),
+            is_separate: false,
+            bond: None,
+        };
+        ClientCa::named(named, Vec::new())
+    };
+    let corp = Hash::of_bytes(&listing(0, 0).der);
+    let listed = |key, as_of_ms| {
+        let mut policy = Policy::first(&TrustRoot::empty(Format::NEWEST));
+        policy.apply(PolicyChange::AddClientCa(listing(key, as_of_ms)));
+        policy
+    };
+    // The old cluster ended with key 2, from before or after the second backup's key 3.
+    for (last_ms, key) in [(20, 3), (40, 2)] {
+        for was_revoked in [false, true] {
+            let mut first = listed(1, 10);
+            first.cut_off_as(&listed(2, last_ms), Moment::of(50_000));
+            assert!(first.is_barred(&corp));
+            let mut second = listed(3, 30);
+            if was_revoked {
+                let (at, revoked) = (Moment::of(30), true);
+                let word = Standing { at, revoked };
+                second.apply(PolicyChange::Standing(Subject::ClientCa(corp), word));
+            }
+            second.take_endings_of(&first, Moment::of(60_000));
+            let is_trusted = second.client_cas.contains_key(&corp);
+            assert_eq!(is_trusted, key == 3 && !was_revoked, "{last_ms}");
+            let ca = (second.client_cas.get(&corp)).or(second.revoked_cas.get(&corp));
+            let keys = ca.unwrap().named.as_ref().unwrap().anchors.keys();
+            assert!(keys.eq([&ClientId([key; 8])]), "{last_ms} {was_revoked}");
+        }
     }
 }
