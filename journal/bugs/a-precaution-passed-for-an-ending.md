@@ -26,6 +26,8 @@ A second model tester then broke this form on real processes:
 | A CA that was barred for its keys lost the narrowing of its mappings | Any barred listing of a later cluster counts whole |
 | A restore that had retired its only generation could not undo that | `secret restore` takes the newest too |
 
+A third found that "any barred listing counts whole" went too far. The old cluster had gone back to a stolen root, which Tuesday's backup had replaced. Its listing was later than Monday's, and so passed for later than Tuesday's: the second restore dropped the new root, and `ca restore` let the thief in. Now a barred listing that is dated before the backup's does not count as later. A CA without a name has no date, so its barred mappings still count whole.
+
 | Not taken | Because |
 |---|---|
 | Giving a precaution the backup's date | Tuesday would outdate it, and a key that was withdrawn on Wednesday would come back |
@@ -34,6 +36,8 @@ A second model tester then broke this form on real processes:
 
 **What is left.** The first restore can't pass on the end of a mapping, or of a CA's key, if its own backup lacked that mapping or that CA. The second says that it can't know all. The two `known_issue_two_restores_bring_back_…` show it.
 
+An old copy can also be a keeper's first word, and its later ones then leave no trace: the case `an_old_copy_uses_up_a_keepers_first_word`. Two fixes were weighed by reading, and not built. Waiting for a newer copy would let each repeat of `--follow` change the view. Dating the keys by the publication would make an old copy, in a cluster that had gone back, outdate a newer backup.
+
 **Cost.** Three fields and one change of format 8. A retirement from before the raise has no date, and is always taken.
 
-**Tests.** `policy::later::twice`, and `a_retirement_and_its_undoing_are_dated`.
+**Tests.** `policy::later::twice`, `a_barred_listing_does_not_replace_a_backups_newer_one`, and `a_retirement_and_its_undoing_are_dated`.
