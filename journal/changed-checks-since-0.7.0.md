@@ -37,5 +37,9 @@ The simulator still leaves out the audit trail's anchor. Seed 9100078 was the or
 | The scenes of a missed recovery no longer empty the replicas | That return, with witnesses | **Owed:** the old letters, with witnesses |
 | The oracle's `unseen` names a write without its version | A repeat of it that is acknowledged after a founding | Restored |
 | The lasting seeds 106326 and 102171 are dealt anew | Their bugs, which only rule tests now hold | **Owed:** scripts |
-| Seven mended cases are too heavy for a quick test | Their return | They run on request, and must pass |
+| Two mended cases were deleted for narrower tests: a second restore, and a refused put | The command's wiring, and the outcome | Restored |
+| The case of the genesis's disks passed if its write failed for any reason | A missed window | Restored: the refusal must name another master secret |
+| A near write may wait 1.5 s for a far one, where it was 0.6 | A longer wait | The fix's price. The sum is asserted |
+| The witnesses' mutation of a log that is behind has another edit | Its old edit now survives `a_recovery_takes_no_epoch_of_its_own…` | **Owed:** a test that catches it, or proof that it changes nothing |
+| Some mended cases are too heavy for a quick test | Their return | They run on request, and must pass |
 | The independent check upgrades from 0.7.0, not 0.6.0 | Faults beside 0.6.0 | A step of each release |

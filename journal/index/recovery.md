@@ -67,6 +67,7 @@ Part of [the journal](../README.md), newest first. `journal/index.py` writes thi
 | [A gap did without members that a rival had used](../bugs/a-gap-did-without-most-members.md) | 0.8.0 | current |
 | [A fork was told by chance](../bugs/a-fork-was-told-by-chance.md) | 0.8.0 | current |
 | [A forgotten history served again](../bugs/a-forgotten-history-served-again.md) | 0.8.0 | current |
+| [A cut-off leader's head hides a write](../bugs/a-cut-off-leaders-head-hides-a-write.md) | 0.8.0 | current |
 | [A cut-off leader ended a term](../bugs/a-cut-off-leader-ended-a-term.md) | 0.8.0 | current |
 | [A client that had lost nothing stayed out](../bugs/a-client-of-an-idle-branch-stayed-out.md) | 0.8.0 | current |
 | [A claimed secret got other founders](../bugs/a-claimed-secret-got-other-founders.md) | 0.8.0 | current |
