@@ -17,7 +17,7 @@ Without witnesses, restarts wait more often than in 0.7.0, and the model won not
 ## What testers found
 Fourteen models tested the real programs. Six looked for new bugs, and found 41. Eight aimed at fresh fixes, and found 53. So most fixes were incomplete at first. Keepers and repeats were the worst: five losses or holes came from their second form itself.
 
-Six more aimed at the changes of format and the work on speed. NEWFINDS
+Six more aimed at the changes of format and the work on speed. They found 14 bugs, of which at least six came from those changes. Five are open, and all five are older.
 
 **No tester has seen** the mends of those finds, or of the four testers' before them, nor these:
 

@@ -61,7 +61,7 @@ def the_followers_go_back():
             plain = Plain(client, 3)
             put = lambda: plain.call(other, "PUT", "/v1/secrets/db", "new")[0] == 200
             need(until(put, 15), "the put was not acknowledged")
-            time.sleep(float(os.environ.get("LINGER", 0)))
+            time.sleep(float(os.environ.get("LINGER", "0")))
             send(signal.SIGSTOP, *rest), kill(*rest), death.join()
 
             [it.replace_data(snapshot) for it, snapshot in zip(old, snapshots)]
