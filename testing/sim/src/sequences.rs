@@ -168,7 +168,15 @@ mod tests {
         outage_in(three_regions(replicas, setup, 3 * first + second)?, regions)
     }
 
-    fn outage_in(mut world: World, [first, second, back]: [usize; 3]) -> Checked<Option<Duration>> {
+    fn outage_in(world: World, regions: [usize; 3]) -> Checked<Option<Duration>> {
+        Ok(outage_and_places(world, regions)?.0)
+    }
+
+    /// Also the regions of the leader and of the sequencer when it ended.
+    fn outage_and_places(
+        mut world: World,
+        [first, second, back]: [usize; 3],
+    ) -> Checked<(Option<Duration>, [Option<usize>; 2])> {
         world.set_load(Some(Load::Mixed(SECOND / 5)));
         world.run_for(3 * SECOND)?;
         for lost in [first, second] {
@@ -193,9 +201,11 @@ mod tests {
             }
         }
         let took = waiting.is_empty().then_some(world.now - began);
+        let places = [world.leader(), world.sequencer()]
+            .map(|pid| Some(world.machines[world.processes[pid?].machine].region));
         world.demand_progress(PATIENCE)?;
         assert_eq!(world.admin.excuses, 0);
-        Ok(took)
+        Ok((took, places))
     }
 
     fn pairs() -> impl Iterator<Item = (usize, usize)> {
@@ -256,18 +266,22 @@ mod tests {
 
     /// The nodes need about 1.1 s to get their keys. Once a store is open, they need a round trip each to check it, to
     /// acknowledge the first blocks and anchor them, and for a write. Fetching those blocks would take two more.
+    /// It takes longer if the leader is in the restarted region, where no node can sequence yet.
     #[test]
     fn a_store_that_is_slow_to_open_delays_a_second_region_by_no_more_than_that() -> Checked {
         let open = 3 * SECOND;
-        for seed in 0..3 {
+        let mut together = 0;
+        for seed in 0..6 {
             let mut world = three_regions(5, (Format::NEWEST, Leave::Witnesses), seed)?;
             (world.nodes()).for_each(|it| world.machines[it].open_delay = open);
-            let took = outage_in(world, [0, 1, 1])?;
-            assert!(
-                took.is_some_and(|it| it < open + SECOND * 31 / 20),
-                "{took:?}"
-            );
+            let (took, places) = outage_and_places(world, [0, 1, 1])?;
+            let is_apart = places == [Some(1), Some(2)];
+            together += u32::from(!is_apart);
+            let limit = open + SECOND * 31 / 20 + STEP * u32::from(is_apart);
+            println!("seed {seed}: {took:?}, in {places:?}");
+            assert!(took.is_some_and(|it| it < limit), "{took:?} in {places:?}");
         }
+        assert!(together >= 3, "too few seeds had the shorter limit");
         Ok(())
     }
 
