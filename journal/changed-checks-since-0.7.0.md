@@ -41,5 +41,6 @@ The simulator still leaves out the audit trail's anchor. Seed 9100078 was the or
 | The case of the genesis's disks passed if its write failed for any reason | A missed window | Restored: the refusal must name another master secret |
 | A near write may wait 1.5 s for a far one, where it was 0.6 | A longer wait | The fix's price. The sum is asserted |
 | The witnesses' mutation of a log that is behind has another edit | Its old edit now survives `a_recovery_takes_no_epoch_of_its_own…` | **Owed:** a test that catches it, or proof that it changes nothing |
+| The test of a slow open allows 50 ms more if the leader is far from the sequencer. It failed by one step of its clock, in a seed with that placement | A slower restart | Its limit had left out that trip. On a second reader's advice it runs twelve seeds, not three, and bounds their mean. It still failed without its fix before that last change |
 | Some mended cases are too heavy for a quick test | Their return | They run on request, and must pass |
 | The independent check upgrades from 0.7.0, not 0.6.0 | Faults beside 0.6.0 | A step of each release |

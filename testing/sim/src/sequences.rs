@@ -270,18 +270,20 @@ mod tests {
     #[test]
     fn a_store_that_is_slow_to_open_delays_a_second_region_by_no_more_than_that() -> Checked {
         let open = 3 * SECOND;
-        let mut together = 0;
-        for seed in 0..6 {
-            let mut world = three_regions(5, (Format::NEWEST, Leave::Witnesses), seed)?;
+        let (limit, seeds) = (open + SECOND * 31 / 20, 12);
+        let (mut sum, mut is_one_apart_quick) = (Duration::ZERO, false);
+        for seed in 0..seeds {
+            let mut world = three_regions(5, (Format::NEWEST, Leave::Witnesses), seed as usize)?;
             (world.nodes()).for_each(|it| world.machines[it].open_delay = open);
             let (took, places) = outage_and_places(world, [0, 1, 1])?;
-            let is_apart = places == [Some(1), Some(2)];
-            together += u32::from(!is_apart);
-            let limit = open + SECOND * 31 / 20 + STEP * u32::from(is_apart);
-            println!("seed {seed}: {took:?}, in {places:?}");
-            assert!(took.is_some_and(|it| it < limit), "{took:?} in {places:?}");
+            let (took, is_apart) = (took.expect("it ends"), places == [Some(1), Some(2)]);
+            let allowed = limit + STEP * u32::from(is_apart);
+            assert!(took < allowed, "seed {seed}: {took:?} in {places:?}");
+            sum += took;
+            is_one_apart_quick |= is_apart && took < limit;
         }
-        assert!(together >= 3, "too few seeds had the shorter limit");
+        assert!(is_one_apart_quick);
+        assert!(sum / seeds <= open + SECOND * 29 / 20, "{sum:?}");
         Ok(())
     }
 
