@@ -46,11 +46,12 @@ Most new tests were seen to fail without their fixes. Those of teams' files and 
 | 6,000 disasters from 34000000 and 35000000, half with witnesses, and 800 lasting seeds, on 24be47ac | None failed |
 | 4,000 ordinary seeds from 36000000, likewise | One [late answer](bugs/a-held-answer-left-a-node-that-had-stopped.md), which is mended. In 36002394 an admin had to overrule a doubt |
 | 6,000 disasters from 38000000 and 39000000, half with witnesses, on fd12b74b | No older answer. Four failed, and are below |
+| 1,500 ordinary seeds from 40000000, likewise | No wrong answer. One failed |
 | A tester's cluster from 60 nodes to 200 and back, with slow, full and failing stewards, on 1ef14a79 | All 4,245 requests were in the export. Seven of 140 leavers exited with 1 |
 
 The fuzzers of whole requests ran for ten minutes each, in Vault's and in AWS's protocol, and found nothing.
 
-Not run since the work on speed: ordinary and lasting seeds beyond CI's share. Never run: all mutations, libFuzzer, and earlier releases' cases.
+Not run since the work on speed: lasting seeds beyond CI's share. Never run: all mutations, libFuzzer, and earlier releases' cases.
 
 ## Failures that are not traced
 Seeds are dealt anew by most changes, so replay each at its commit.
@@ -62,6 +63,7 @@ Seeds are dealt anew by most changes, so replay each at its commit.
 | Seed 24001858, likewise | The oracle says that a recovery went on unasked, 0.1 s after the replicas had a leader again | Its end was in the log before they were killed. Nobody has checked that, so the oracle is unchanged |
 | Seed 39002820 with witnesses, on fd12b74b | A recovery dropped a revocation that the oracle took for witnessed | An emptied registry logged it at epoch 3, before it knew of any witness. It had adopted a view 33 ms later, when the oracle looked whether it was blank. By reading, the command says "In the registry only" there. Nobody has checked that, so the oracle is unchanged |
 | Seeds 38000475, and 39000755 and 39001096 with witnesses, likewise | A recovery was still going on after 90 s | Each was making progress. The first wasted an order on a revoked node, the second took five orders that each waited 15 s, and the third waited for a garbled disk. The 6,000 before had none, so the recoveries' new doubt of epochs may have made them slower |
+| Seed 40001309, on fd12b74b | An idle second had two questions | Only its message was read. It is that of the next |
 | Seed 31009054, on a5d66f96 | An idle second had two questions | A node that served through its peers was at 97% of a copy, at one piece in 0.53 s. It was slow, and not stuck |
 
 ## What the fixes cost a healthy cluster

@@ -22,12 +22,13 @@ Later commits mended testers' finds in the takeover and in the openings. These r
 ## A killed or frozen region, where packets are the limit
 This rig has a network namespace for each host, and 3,840 packets a second for each node. The target is 14 late requests of about 250,000.
 
-| Late requests | 258fb042 | This build |
+| Late requests | 258fb042 | The later build |
 |---|---|---|
+| **Alone on 32 cores,** at d30d4337 and on seeds 801 to 803: killed | 666, 741, 673 | 5, 7, 5 |
+| Frozen | 673, 713, 619 | 4, 10, 3 |
 | On eleven or ten cores, beside the other runs: killed | 6,987, 10,219, 6,761 | **23,049, 31,205, 31,153** |
 | Frozen | 13,459, 14,023, 14,043 | **30,835, 34,355, 30,103** |
 | Of those six, the settled clients' before the fault | 89 to 2,295 | **5,884 to 10,606** |
-ROWS2
 
-On few cores the rig's switch [waits for one](mistimed-spares.md#why-the-rigs-differed), so the whole network pauses now and then. I infer that this happened here, since 258fb042 has about 700 late with room. **In such a network the later build is two to four times worse,** even without a fault. The likeliest cause is that its clients hedge sooner and hold back less, which fills the queues that a pause has left. That is not traced.
+So the target is met. But on few cores the rig's switch [waits for one](mistimed-spares.md#why-the-rigs-differed), so the whole network pauses now and then. I infer that this happened here, since 258fb042 has about 700 late with room. **In such a network the later build is two to four times worse,** even without a fault. The likeliest cause is that its clients hedge sooner and hold back less, which fills the queues that a pause has left. That is not traced.
 I kept the change, since [on real machines](where-the-time-goes.md#the-fourth-table) it has a quarter of the late requests when a region is lost.
